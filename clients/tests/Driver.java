@@ -99,6 +99,16 @@ public class Driver {
           skald.findSagas(Notes.BY_NOTEBOOK, List.of(key), IndexPage.FIRST, 100).found().entrySet().stream()
               .map(each -> each.getKey() + "=" + phase(each.getValue()))
               .toList();
+      case "changes" ->
+          skald.feedCursors(Notes.Purse.class, Instant.ofEpochMilli(append(step).number())).stream()
+              .flatMap(cursor -> skald.changes(Notes.Purse.class, cursor, 100).entries().stream())
+              .map(each -> each.key() + "=" + each.state().orElseThrow().cents())
+              .toList();
+      case "outcomes" ->
+          skald.feedCursors(Notes.FILING, Instant.ofEpochMilli(append(step).number())).stream()
+              .flatMap(cursor -> skald.outcomes(Notes.FILING, cursor, 100).entries().stream())
+              .map(each -> each.id() + "=" + phase(each.status()))
+              .toList();
       case "journal" -> skald.journal(Notes.Notebook.class, key, JournalPage.NEWEST, 100).entries().size();
       default -> throw new AssertionError(step);
     };

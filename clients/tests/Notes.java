@@ -141,6 +141,8 @@ public class Notes {
               ObjectType.of("purse", new Purse(0))
                   .withMigration(new Euros(0), old -> new Purse(100 * old.euros())))
           .saga(FILING)
+          .addToFeed("purse")
+          .addToFeed("filing")
           .index(BY_CENTS)
           .index(BY_NOTEBOOK);
 

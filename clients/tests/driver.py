@@ -3,6 +3,7 @@
 import json
 import ssl
 import sys
+from datetime import UTC, datetime
 from decimal import Decimal
 from math import inf, nan
 from typing import Any
@@ -84,6 +85,13 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
             return [f"{name}={each['cents']}" for name, each in skald.find(purse, "byCents", number).found.items()]
         case "findSagas":
             return [f"{name}={each.status}" for name, each in skald.find_sagas(filing, "byNotebook", key).found.items()]
+        case "changes":
+            cursors = skald.feed_cursors(purse, datetime.fromtimestamp(number / 1000, UTC))
+            changes = [each for cursor in cursors for each in skald.changes(purse, cursor).entries]
+            return [f"{each.object}={each.state and each.state['cents']}" for each in changes]
+        case "outcomes":
+            cursors = skald.feed_cursors(filing, datetime.fromtimestamp(number / 1000, UTC))
+            return [f"{each.id}={each.status}" for cursor in cursors for each in skald.outcomes(filing, cursor).entries]
         case "journal":
             return len(skald.journal(notebook, key).entries)
     raise AssertionError(step)

@@ -120,6 +120,16 @@ async function perform(step: Step): Promise<unknown> {
       return [...(await skald.find(purse, "byCents", [number])).found].map(([name, { cents }]) => `${name}=${cents}`);
     case "findSagas":
       return [...(await skald.findSagas(filing, "byNotebook", [key])).found].map(([id, it]) => `${id}=${it.status}`);
+    case "changes": {
+      const cursors = await skald.feedCursors(purse, new Date(Number(number)));
+      const pages = await Promise.all(cursors.map((cursor) => skald.changes(purse, cursor)));
+      return pages.flatMap((page) => page.entries.map((each) => `${each.object}=${String(each.state?.cents)}`));
+    }
+    case "outcomes": {
+      const cursors = await skald.feedCursors(filing, new Date(Number(number)));
+      const pages = await Promise.all(cursors.map((cursor) => skald.outcomes(filing, cursor)));
+      return pages.flatMap((page) => page.entries.map((each) => `${each.id}=${each.status}`));
+    }
     case "journal":
       return (await skald.journal(notebook, key)).entries.length;
   }

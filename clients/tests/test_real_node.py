@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 
 import pytest
 from cluster import until
@@ -53,6 +54,21 @@ def test_indexes_find_objects_and_sagas(client, node, key):
     assert client.do("find", key, number=str(LARGE - 1)) == []
     assert client.do("run", key, wait=0) == "running"
     soon_has(f"{key}=running", "findSagas", key)
+
+
+def test_feeds_begin_at_a_past_time(client, node, key):
+    client.connect(node.urls, node.admin_token)
+    client.do("fill", key + " before", number="1")
+    time.sleep(0.05)
+    since = str(round(time.time() * 1000))
+    time.sleep(0.05)
+    client.do("fill", key, number=str(LARGE))
+    client.do("run", key, wait=0)
+    client.do("cancel", key)
+
+    until(lambda: client.do("outcomes", key, number=since) == [f"{key}=compensated"])
+    assert client.do("changes", key, number=since) == [f"{key}={LARGE}"]
+    assert client.do("changes", key, number="1000")["status"] == 410
 
 
 @pytest.mark.parametrize("dots", [".", ".."])

@@ -4,6 +4,7 @@ import { sendAll } from "./batch.js";
 import { type Call, type CallOptions, prepare } from "./call.js";
 import { Doubts, failureOfRead } from "./doubts.js";
 import { Refusal, SkaldError, UnreadableAnswer } from "./errors.js";
+import type { Change, Ended, FeedPage } from "./feed.js";
 import { isRecord, type Json, parse, stringify } from "./json.js";
 import type { HttpRequest } from "./node.js";
 import type { Answering, Handler, ObjectType, Saga, Signal } from "./operations.js";
@@ -150,6 +151,25 @@ export class Client {
     return { found: new Map(rows.map((row) => [row.id, row])), next: page.next as string | null };
   }
 
+  /** A cursor for each shard, at that time or the present. It fails with 410 if later entries may have expired. */
+  async feedCursors(type: ObjectType<unknown> | Saga<never>, from?: Date): Promise<string[]> {
+    const path = `/v1/changes/${"$saga" in type ? type.$saga : type.$object}`;
+    return (await this.#get(from ? `${path}?from=${from.toISOString()}` : path, "next")).next as string[];
+  }
+
+  /** One shard's next changes to objects of that type. */
+  async changes<S>(type: ObjectType<S>, cursor: string, limit = 100): Promise<FeedPage<Change<S>>> {
+    return this.#feedPage(type.$object, cursor, limit, ({ state, typeHash = "", ...entry }) => ({
+      ...(read(entry, "any") as Change<S>),
+      ...(state !== undefined && { state: typed(state, typeHash, type) as S }),
+    }));
+  }
+
+  /** As {@link changes}, for the sagas that have ended. */
+  async outcomes(saga: Saga<never>, cursor: string, limit = 100): Promise<FeedPage<Ended>> {
+    return this.#feedPage(saga.$saga, cursor, limit, (entry) => read(entry, "any") as Ended);
+  }
+
   /** Starts a saga, once for each id, and answers when the start is durable. */
   start<I>(saga: Saga<I>, id: string, input: NoInfer<I>): Promise<SagaStatus> {
     return this.run(saga, id, input, 0);
@@ -214,6 +234,18 @@ export class Client {
     if (!succeeded(last)) throw failureOfRead(last);
     if (isRecord(last.body) && field in last.body) return last.body;
     throw new SkaldError(`The answer has no "${field}"`, 502, false);
+  }
+
+  async #feedPage<T>(
+    type: string,
+    cursor: string,
+    limit: number,
+    entryOf: (entry: Record<string, unknown>) => T,
+  ): Promise<FeedPage<T>> {
+    const query = new URLSearchParams({ cursor, limit: String(limit) }).toString();
+    const page = await this.#get(`/v1/changes/${type}?${query}`, "entries");
+    const entries = (page.entries as Record<string, unknown>[]).map(entryOf);
+    return { entries, next: page.next as string[], caughtUp: page.caughtUp === true };
   }
 
   async #follow(path: string, status: SagaStatus, until: number, done: typeof ended): Promise<SagaStatus> {

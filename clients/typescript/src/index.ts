@@ -9,6 +9,7 @@ export {
 } from "./client.js";
 export { prepare, type Call, type CallOptions } from "./call.js";
 export { Refusal, SkaldError, UnreadableAnswer } from "./errors.js";
+export type { Change, Ended, FeedPage } from "./feed.js";
 export { Decimal, type Json } from "./json.js";
 export type { Handler, ObjectType, Saga, Signal } from "./operations.js";
 export type { Shape } from "./shape.js";

@@ -3,12 +3,16 @@
 from ._call import Call, Handler
 from ._client import Client
 from ._errors import Refusal, SkaldError, UnreadableAnswer
+from ._feed import Change, Ended, FeedPage
 from ._operations import ObjectType, Saga, Signal, SignalValue, Start
 from ._records import IndexPage, JournalEntry, JournalPage, SagaStatus
 
 __all__ = [
     "Call",
+    "Change",
     "Client",
+    "Ended",
+    "FeedPage",
     "Handler",
     "IndexPage",
     "JournalEntry",

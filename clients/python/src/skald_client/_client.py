@@ -1,19 +1,22 @@
 import ssl
 import time
 from collections.abc import Callable, Iterable, Sequence
+from datetime import datetime
 from typing import Any, Self, TypeVar, cast
 from urllib.parse import urlencode
 
 import msgspec
+from msgspec.structs import replace
 
 from ._answer import Answer
 from ._batch import send_all
 from ._call import Call
 from ._doubts import Doubts
 from ._errors import Refusal, SkaldError, UnreadableAnswer
+from ._feed import Change, Ended, FeedPage, page_path, start_path
 from ._json import decode_or_none
 from ._lookup import FoundObjects, FoundSagas, Value, lookup_path
-from ._operations import ObjectType, Out, Saga, SignalValue, Start, read
+from ._operations import ObjectType, Out, Saga, SignalValue, Start, read, typed
 from ._records import IndexPage, JournalPage, SagaStatus
 from ._request import Request, current_trace, path_of
 from ._transport import Transport, backoffs
@@ -105,6 +108,24 @@ class Client:
         """As `find`, for an index of sagas."""
         page = self._get(lookup_path(saga._name, index, values, cursor, limit), FoundSagas)
         return IndexPage({row.id: row for row in page.sagas}, page.next)
+
+    def feed_cursors(self, owner: ObjectType[Any] | Saga[Any, Any], since: datetime | None = None) -> list[str]:
+        """A cursor for each shard, at that time or the present. It fails with 410 if later entries may have expired."""
+        return self._get(start_path(owner._name, since), FeedPage[Any]).next
+
+    def changes(self, object_type: ObjectType[Out], cursor: str, limit: int = 100) -> FeedPage[Change[Out]]:
+        """One shard's next changes to objects of that type."""
+        page = self._get(page_path(object_type._name, cursor, limit), FeedPage[Change[Any]])
+        form, wanted = object_type._form, object_type._type_hash
+        entries = [
+            each if each.state is None else replace(each, state=typed(each.state, each.type_hash, form, wanted))
+            for each in page.entries
+        ]
+        return replace(page, entries=entries)
+
+    def outcomes(self, saga: Saga[Any, Any], cursor: str, limit: int = 100) -> FeedPage[Ended]:
+        """As `changes`, for the sagas that have ended."""
+        return self._get(page_path(saga._name, cursor, limit), FeedPage[Ended])
 
     def start(self, start: Start) -> SagaStatus:
         """Starts a saga, once for each id, and returns when the start is durable."""

@@ -170,7 +170,7 @@ final class Run {
         drills ? new RestoreDrill(world, (CheckoutLoad) loads.getFirst(), recipe.faults()) : null;
     // A wrong clock can end a cursor's retention.
     if (!drills && !recipe.faults().contains(Fault.CLOCK_STEP) && random.nextInt(3) == 0) {
-      loads.addAll(FeedLoad.ofEachType(world.client(), world.cluster().newRandom()));
+      loads.addAll(FeedLoad.ofEachType(world.client(), world.cluster()));
     }
     if (recipe.hangChance() > 0) {
       operator.arrive();

@@ -112,8 +112,7 @@ class BackupMomentTest {
                   .filter(i -> disjoint(stage.cluster.topology().shards().get(i).nodes(), frozen))
                   .mapToObj(i -> stage.keyOn(i, "tape"))
                   .toList();
-          WritesInTurn others = new WritesInTurn(stage.client, elsewhere);
-          WritesInTurn all = new WritesInTurn(stage.client, tapesOnShardsInTurn(stage));
+          List<WritesInTurn> late = new ArrayList<>();
 
           Snapshot backup =
               take(
@@ -134,13 +133,18 @@ class BackupMomentTest {
                               gateway, stage.client.call("tape", tape, new Tape.Peek()));
                           assertThat(stage.time.micros() - began).isLessThan(50_000);
                         }
+                        for (int i = 0; i < 10; i++) {
+                          late.add(
+                              new WritesInTurn(
+                                  stage.client,
+                                  List.of(stage.keyOn(0, "tape"), stage.client.newName("tape"))));
+                        }
                         stage.time.afterMillis(
                             12_000, () -> stage.cluster.nodes().forEach(Node::resume));
                       }));
 
           Client restored = new Client(restore(stage, backup));
-          others.auditIn(restored);
-          all.auditIn(restored);
+          late.forEach(writer -> assertThat(writer.auditIn(restored)).isZero());
         });
   }
 

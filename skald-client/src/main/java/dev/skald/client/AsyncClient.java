@@ -162,6 +162,20 @@ public final class AsyncClient {
     return requests.send(feedOf(saga.name())).thenApply(AsyncClient::cursorsIn);
   }
 
+  public CompletableFuture<List<String>> feedCursors(Class<?> type, Instant from) {
+    return feedCursors(catalog.objectOf(type).name(), from);
+  }
+
+  public CompletableFuture<List<String>> feedCursors(Saga<?, ?> saga, Instant from) {
+    return feedCursors(saga.name(), from);
+  }
+
+  private CompletableFuture<List<String>> feedCursors(String type, Instant from) {
+    return requests
+        .send(feedOf(type).query("from", from.toString()))
+        .thenApply(AsyncClient::cursorsIn);
+  }
+
   public <S> CompletableFuture<FeedPage<FeedPage.Change<S>>> changes(
       Class<S> type, String cursor, int limit) {
     return changes(type, cursor, limit, readerOf(type));

@@ -11,6 +11,7 @@ import dev.skald.api.Saga;
 import dev.skald.client.AsyncClient.Form;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -142,6 +143,16 @@ public final class SkaldClient implements AutoCloseable {
   /** The same for a saga's {@link #outcomes}. */
   public List<String> feedCursors(Saga<?, ?> saga) {
     return read(() -> async.feedCursors(saga));
+  }
+
+  /** A cursor for each shard at that time. It fails with 410 if later entries may have expired. */
+  public List<String> feedCursors(Class<?> type, Instant from) {
+    return read(() -> async.feedCursors(type, from));
+  }
+
+  /** The same for a saga's {@link #outcomes}. */
+  public List<String> feedCursors(Saga<?, ?> saga, Instant from) {
+    return read(() -> async.feedCursors(saga, from));
   }
 
   /**

@@ -14,6 +14,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -136,6 +137,11 @@ class OperatorCommandsTest {
         .asString()
         .contains("\"message\":\"track\"");
     assertThat(succeed(follow)).isEmpty();
+
+    String minuteAgo = Instant.now().minusSeconds(60).toString();
+    assertThat(succeed("follow", "customer", "--from", minuteAgo)).contains("remind", "track");
+    assertThat(run("follow", "customer", "--from", "2001-01-01T00:00:00Z").err())
+        .contains("may have expired");
   }
 
   @Test

@@ -8,11 +8,16 @@ import dev.skald.model.wire.Input;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Tour;
 import dev.skald.simulation.lab.Trip;
+import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.FeedReader;
+import dev.skald.testkit.cluster.Node;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -22,14 +27,18 @@ public final class FeedLoad implements Load {
   private final Client client;
   private final RandomGenerator random;
   private final Search scan;
+  private final BooleanSupplier writesNewestFormat;
   private final FeedReader reader;
 
   /** The last state of each object, or the status of each saga that has ended. */
   private final Map<String, JsonNode> copy = new TreeMap<>();
 
   private final Map<String, Long> numbers = new HashMap<>();
+  private final List<JsonNode> read = new ArrayList<>();
 
-  private FeedLoad(Client client, RandomGenerator random, Search scan) {
+  private FeedLoad(
+      Client client, RandomGenerator random, Search scan, BooleanSupplier writesNewestFormat) {
+    this.writesNewestFormat = writesNewestFormat;
     this.client = client;
     this.random = random;
     this.scan = scan;
@@ -37,12 +46,14 @@ public final class FeedLoad implements Load {
   }
 
   /** Make them before any other load acts. They need a run in which nothing expires. */
-  public static List<Load> ofEachType(Client client, RandomGenerator random) {
+  public static List<Load> ofEachType(Client client, Cluster cluster) {
+    RandomGenerator random = cluster.newRandom();
+    BooleanSupplier upgraded = () -> cluster.nodes().stream().anyMatch(Node::writesNewestFormat);
     return Stream.<Search>concat(
             Stream.of("account", "shelf").map(type -> new Search.Objects(type, "", true, false)),
             Stream.of(Trip.DIRECT.name(), Tour.STOP.name())
                 .map(type -> new Search.Sagas(type, "", "", Long.MIN_VALUE, Long.MAX_VALUE)))
-        .<Load>map(scan -> new FeedLoad(client, random, scan))
+        .<Load>map(scan -> new FeedLoad(client, random, scan, upgraded))
         .toList();
   }
 
@@ -62,6 +73,7 @@ public final class FeedLoad implements Load {
   }
 
   private void take(JsonNode entry) {
+    read.add(entry);
     if (scan instanceof Search.Sagas) {
       Invariant.FEED_HAS_NO_GAP.require(
           copy.put(entry.path("id").asString(), entry.path("status")) == null,
@@ -92,5 +104,26 @@ public final class FeedLoad implements Load {
       cursor = page.path("next").stringValue("");
     } while (!cursor.isEmpty());
     Invariant.FEED_HAS_NO_GAP.requireEqual("The follower's copy of " + scan.type(), copy, found);
+    if (!read.isEmpty() && writesNewestFormat.getAsBoolean()) {
+      auditFrom(timeOf(read.get(random.nextInt(read.size()))));
+    }
+  }
+
+  /** A reader that begins at a past time must get all that is dated from then on, and once. */
+  private void auditFrom(long since) {
+    List<JsonNode> late = new FeedReader(scan.type(), since, client::askOk).catchUp();
+    Function<List<JsonNode>, List<String>> names =
+        entries ->
+            entries.stream()
+                .filter(entry -> timeOf(entry) >= since)
+                .map(each -> "" + each.path("id") + each.path("object") + each.path("number"))
+                .sorted()
+                .toList();
+    Invariant.FEED_HAS_NO_GAP.requireEqual(
+        "The feed of " + scan.type() + " from " + since, names.apply(late), names.apply(read));
+  }
+
+  private static long timeOf(JsonNode entry) {
+    return entry.path(entry.has("time") ? "time" : "endedAt").asLong();
   }
 }

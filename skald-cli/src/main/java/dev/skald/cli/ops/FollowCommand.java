@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,33 +20,54 @@ import tools.jackson.databind.JsonNode;
     name = "follow",
     description = {
       "Print objects' changes, or sagas' outcomes, since the last run, as lines of JSON.",
-      "The first run only notes where the journals end."
+      "Without --from, the first run only notes where the journals end."
     })
 final class FollowCommand extends RemoteCommand {
   @Parameters(index = "0", paramLabel = "TYPE")
   private String type = "";
 
-  @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Option(
       names = "--cursor-file",
-      required = true,
       paramLabel = "FILE",
       description = "Where it keeps its place in each shard.")
-  private Path file;
+  private @Nullable Path file;
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description = "Begin at this time, such as 2030-01-31T09:00:00Z, unless FILE has a place.")
+  private @Nullable String from;
 
   @Override
   protected int run(Transport cluster) throws IOException {
     HttpCall changes = HttpCall.of("GET", "v1", "changes", type);
-    if (!Files.exists(file)) {
-      save(cursorsIn(cluster.send(changes).join()));
-      err().line("skald: " + file + " now marks the end of the journals of " + type);
-      return OK;
+    if (from != null && from.isBlank()) {
+      throw new IllegalArgumentException("--from needs a time");
+    } else if (file != null && Files.exists(file)) {
+      if (from != null) {
+        err().line("skald: going on from the place in " + file + ", and not from " + from);
+      }
+      return print(cluster, changes, load(file));
+    } else if (from != null) {
+      return print(cluster, changes, cursorsIn(cluster.send(changes.query("from", from)).join()));
+    } else if (file == null) {
+      throw new IllegalArgumentException("give --cursor-file, --from or both");
     }
-    List<String> lines = Files.readAllLines(file);
+    save(cursorsIn(cluster.send(changes).join()));
+    err().line("skald: " + file + " now marks the end of the journals of " + type);
+    return OK;
+  }
+
+  private List<String> load(Path saved) throws IOException {
+    List<String> lines = Files.readAllLines(saved);
     if (lines.size() < 2 || !lines.getFirst().equals(type) || lines.contains("")) {
-      throw new IllegalArgumentException(file + " does not hold cursors for the type " + type);
+      throw new IllegalArgumentException(saved + " does not hold cursors for the type " + type);
     }
-    List<String> cursors = new ArrayList<>(lines.subList(1, lines.size()));
+    return lines.subList(1, lines.size());
+  }
+
+  private int print(Transport cluster, HttpCall changes, List<String> first) throws IOException {
+    List<String> cursors = new ArrayList<>(first);
     out().endTornLine();
     for (int i = 0; i < cursors.size(); ) {
       JsonNode page = cluster.send(changes.page(cursors.get(i), Paging.LARGEST_PAGE)).join();
@@ -70,7 +92,9 @@ final class FollowCommand extends RemoteCommand {
   }
 
   private void save(List<String> cursors) throws IOException {
-    out().sync();
-    Secrets.write(file, type + "\n" + String.join("\n", cursors) + "\n");
+    if (file != null) {
+      out().sync();
+      Secrets.write(file, type + "\n" + String.join("\n", cursors) + "\n");
+    }
   }
 }

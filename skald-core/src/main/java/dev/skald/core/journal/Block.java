@@ -67,6 +67,10 @@ final class Block implements Row.Growing {
     return Key.of(Table.JOURNAL.key().i32(retentionSeconds).i64(batch));
   }
 
+  static long batchOf(Key key) {
+    return key.from(1 + Integer.BYTES).i64();
+  }
+
   @Override
   public Output bytes() {
     return bytes;

@@ -12,6 +12,7 @@ import dev.skald.model.json.Json;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,8 @@ public final class ChangeFeed {
   /** {@code retention} is how long the type's entries are kept. */
   public Response page(String type, Duration retention, String cursorText, int limit, View view)
       throws Failure {
-
-    FeedCursor cursor = decode(cursorText);
+    FeedCursor asked = decode(cursorText);
+    FeedCursor cursor = place(type, retention, asked);
     // The entries still unread may have been written under any retention since the cursor's.
     long kept =
         Math.min(
@@ -89,7 +90,8 @@ public final class ChangeFeed {
 
     List<Integer> retentions = journal.retentionsInUse();
     List<JsonObject> entries = new ArrayList<>();
-    long stop = Math.min(open, batch + BATCHES_EXAMINED);
+    long stop = asked.batch() == FeedCursor.NOW ? batch : Math.min(open, batch + BATCHES_EXAMINED);
+    long since = cursor.since();
     PageTimer timer = new PageTimer(context.loop);
     int bytes = 0;
     for (;
@@ -111,7 +113,9 @@ public final class ChangeFeed {
           if (object != null
               && object.hash() >= cursor.from()
               && object.hash() < end
-              && object.type().equals(type)) {
+              && object.type().equals(type)
+              && (since == 0 || stored.time() >= since)) {
+            since = 0; // An object's later entries must follow, however they are dated.
             entries.add(view.of(new Change(object, stored)));
           }
         }
@@ -124,9 +128,10 @@ public final class ChangeFeed {
     long unreadKept = batch < open ? kept : retention.toMillis();
     long mark = journal.provenance.markBefore(batch);
     List<String> next = new ArrayList<>();
-    next.add(new FeedCursor(cursor.from(), end, batch, time, unreadKept, history, mark).encode());
+    next.add(
+        new FeedCursor(cursor.from(), end, batch, time, unreadKept, history, mark, since).encode());
     if (end < cursor.to()) { // The shard has split, and the upper half needs a cursor of its own.
-      next.add(cursor.startingAt(end).encode());
+      next.add(asked.startingAt(end).encode());
     }
     return Response.ok(
         new JsonObject()
@@ -134,6 +139,30 @@ public final class ChangeFeed {
             .json("next", Json.write(next))
             .json("caughtUp", Json.write(batch == open && next.size() == 1))
             .toBytes());
+  }
+
+  /** Gives a cursor that only names a time its batch, and any other cursor unchanged. */
+  public FeedCursor place(String type, Duration retention, FeedCursor cursor) throws Failure {
+    if (cursor.batch() != FeedCursor.NOW || cursor.since() == 0) {
+      return cursor;
+    }
+    TimeSearch search = new TimeSearch(context, journal);
+    long early = search.lastBatchBefore(cursor.since());
+    long leadership = journal.provenance.startOfLeadership(early);
+    long kept =
+        Math.min(
+            retention.toMillis(), journal.provenance.shortestRetentionMillis(type, leadership));
+    if (context.passed() - cursor.since() >= kept) {
+      throw new Failure(
+          ResultCode.GONE,
+          "entries from that time may have expired; the feed is whole only after "
+              + Instant.ofEpochMilli(context.passed() - kept));
+    }
+    long batch = search.firstBatchAfter(early);
+    long time = Math.min(cursor.since(), context.passed());
+    long mark = journal.provenance.markBefore(batch);
+    return new FeedCursor(
+        cursor.from(), cursor.to(), batch, time, kept, history, mark, cursor.since());
   }
 
   public static FeedCursor decode(String text) throws Failure {

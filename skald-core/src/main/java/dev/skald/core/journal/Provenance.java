@@ -80,6 +80,15 @@ final class Provenance {
         .orElse(UNMARKED);
   }
 
+  /** Where the leadership that wrote that batch began, or 0 if that is not known. */
+  long startOfLeadership(long batch) {
+    return leaderships().stream()
+        .mapToLong(Leadership::firstBatch)
+        .filter(first -> first <= batch)
+        .max()
+        .orElse(0);
+  }
+
   /** Differs if that batch has been lost, or the cluster has been restored. */
   long markOf(long batch) {
     return markBefore(batch + 1) ^ context.restores.history();

@@ -177,7 +177,7 @@ public final class OpenApi {
                 .set("items", Schemas.typed("string")))
         .set("caughtUp", Schemas.typed("boolean"));
     operation("get", "/v1/changes/" + type, type, "changes", summary)
-        .parameters("feedCursor", "limit")
+        .parameters("feedCursor", "feedFrom", "limit")
         .answers(200, "One shard's next entries.", page)
         .failsAs("410", "CursorGone")
         .finish();

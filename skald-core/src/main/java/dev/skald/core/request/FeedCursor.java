@@ -2,6 +2,9 @@ package dev.skald.core.request;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -16,19 +19,42 @@ import dev.skald.model.wire.Output;
  * @param retentionMillis how long entries were being kept when the cursor was made
  * @param history whose batches these are, since a restored cluster uses the numbers again
  * @param mark that of the leadership which wrote the last batch read, or 0 if it recorded none
+ * @param since entries that are dated before this are passed over, until one has been read. Or 0.
  */
 public record FeedCursor(
-    int from, int to, long batch, long time, long retentionMillis, long history, long mark) {
-  /** Stands for whichever batch is being filled. */
+    int from,
+    int to,
+    long batch,
+    long time,
+    long retentionMillis,
+    long history,
+    long mark,
+    long since) {
+  /** Stands for whichever batch is being filled, or with {@link #since}, for that time's. */
   public static final long NOW = 0;
 
   public static FeedCursor atNow(ShardSpec shard) {
-    return new FeedCursor(shard.id(), shard.end(), NOW, 0, 0, 0, 0);
+    return at(shard.id(), shard.end(), 0);
+  }
+
+  /** At that time in epoch milliseconds, or with 0, at the present. */
+  public static FeedCursor at(int from, int to, long since) {
+    return new FeedCursor(from, to, NOW, 0, 0, 0, 0, since);
+  }
+
+  /** The format that a shard must write in order to take that cursor. */
+  static int formatOf(String text) {
+    try {
+      return decode(text).since > 0 ? Format.V6 : Format.oldestWritten();
+    } catch (MalformedException notOurs) {
+      return Format.oldestWritten(); // The shard will say so.
+    }
   }
 
   /** Throws MalformedException unless {@link #encode} could have given this. */
   public static FeedCursor decode(String text) {
     Input in = new Input(Cursors.decode(text));
+    long since = in.fields().number(Field.FEED_SINCE);
     FeedCursor cursor =
         new FeedCursor(
             in.varint(),
@@ -37,24 +63,26 @@ public record FeedCursor(
             in.varlong(),
             in.varlong(),
             in.i64(),
-            in.remaining() > 0 ? in.i64() : 0);
+            in.remaining() > 0 ? in.i64() : 0,
+            since);
     if (in.remaining() > 0
         || cursor.from >= cursor.to
         || cursor.to > Topology.HASHES
-        || (cursor.batch | cursor.time | cursor.retentionMillis) < 0) {
+        || (cursor.batch | cursor.time | cursor.retentionMillis | since) < 0) {
       throw new MalformedException("not a feed's cursor");
     }
     return cursor;
   }
 
   public String encode() {
-    Output out = new Output(32).varint(from).varint(to).varint(batch).varint(time);
+    Output out = new Output(32).fields(Fields.NONE.with(Field.FEED_SINCE, since));
+    out.varint(from).varint(to).varint(batch).varint(time);
     out.varint(retentionMillis).i64(history);
     return Cursors.encode((mark == 0 ? out : out.i64(mark)).toBytes());
   }
 
   /** The same place, for the hashes from {@code hash} on. */
   public FeedCursor startingAt(int hash) {
-    return new FeedCursor(hash, to, batch, time, retentionMillis, history, mark);
+    return new FeedCursor(hash, to, batch, time, retentionMillis, history, mark, since);
   }
 }

@@ -636,6 +636,13 @@ public sealed interface Request {
       search.check();
     }
 
+    @Override
+    public int format() {
+      return search instanceof Search.Changes
+          ? FeedCursor.formatOf(cursor)
+          : Format.oldestWritten();
+    }
+
     /** A scan is not urgent, so it waits and is refused with clients' calls. */
     @Override
     public boolean isControl() {

@@ -76,11 +76,11 @@ final class OutcomeFeed {
           "the outcomes of %s are not in the feed; add them with app.addToFeed(\"%s\")"
               .formatted(type, type));
     }
-    long batch = ChangeFeed.decode(cursor).batch();
+    long batch = feed.place(type, context.settings.retention(), ChangeFeed.decode(cursor)).batch();
     if (batch != FeedCursor.NOW && batch < first) {
       throw new Failure(
           ResultCode.GONE,
-          "a build that leaves these outcomes out of the feed has run since this cursor; scan the sagas again");
+          "a build that leaves these outcomes out of the feed has run since this cursor or time; scan the sagas again");
     }
     return feed.page(
         type,

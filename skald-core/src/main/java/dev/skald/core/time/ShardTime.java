@@ -14,7 +14,9 @@ public final class ShardTime {
       "the shard's two live replicas disagree about the time; set their clocks, or bring back the third";
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardTime.class);
-  private static final long MAX_CLOCK_LEAD_MILLIS = 1000;
+
+  /** No {@link #date} is further ahead of the true time. */
+  public static final long MAX_CLOCK_LEAD_MILLIS = 1000;
 
   /** Long enough to hear from every live replica. */
   private static final long ASKING_MILLIS = 300;

@@ -40,6 +40,9 @@ public enum Field {
   /** On a shard's account: the cut that its last split came after. */
   SPLIT_CUT(100),
 
+  /** On a feed's cursor: the time from which it was asked to begin. */
+  FEED_SINCE(101),
+
   /** On no encoding. Tests of {@link Fields} use it. */
   SECOND_PROBE(127);
 

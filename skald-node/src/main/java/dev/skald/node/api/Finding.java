@@ -83,10 +83,12 @@ final class Finding {
   }
 
   Action changes(Incoming in) throws Rejection {
-    in.allowOnly("cursor", "limit");
+    in.allowOnly("cursor", "limit", "from");
     Search search = new Search.Changes(in.segment(2));
     if (!in.hasParameter("cursor")) { // An empty one must not skip to the present.
-      return startFollowing(search);
+      return startFollowing(search, in.hasParameter("from") ? since(in) : 0);
+    } else if (in.hasParameter("from")) {
+      throw new Rejection(400, "Give a cursor or from, but not both");
     }
     String cursor = in.parameter("cursor");
     try {
@@ -97,11 +99,21 @@ final class Finding {
     }
   }
 
-  /** Asks every shard where its journal ends now. */
-  private Action startFollowing(Search search) {
+  private static long since(Incoming in) throws Rejection {
+    if (in.parameter("from").isEmpty()) { // It must not skip to the present.
+      throw new Rejection(400, "from is empty; give it a time, or leave it out");
+    }
+    return Math.max(1, time(in, "from", 0));
+  }
+
+  /** Asks every shard where that time is in its journal, or with 0, where the journal ends now. */
+  private Action startFollowing(Search search, long since) {
     List<Request> requests =
         topology.get().shards().stream()
-            .<Request>map(s -> new Request.Find(s.id(), search, FeedCursor.atNow(s).encode(), 1))
+            .<Request>map(
+                s ->
+                    new Request.Find(
+                        s.id(), search, FeedCursor.at(s.id(), s.end(), since).encode(), 1))
             .toList();
     return (body, done) -> core.gather(requests, Finding::firstCursors, done);
   }
@@ -110,17 +122,20 @@ final class Finding {
     ObjectNode answer = Json.mapper().createObjectNode();
     answer.putArray("entries");
     ArrayNode cursors = answer.putArray("next");
+    boolean caughtUp = true;
     for (Response response : responses) {
       if (response.code() != ResultCode.OK) {
         return Answer.of(response);
       }
-      JsonNode next = Json.tree(response.body()).path("next");
+      JsonNode page = Json.tree(response.body());
+      JsonNode next = page.path("next");
       if (next.size() > 1) { // The second has no place yet, so it would miss changes.
         return Answer.problem(503, "A shard has just split; ask again");
       }
       cursors.add(next.path(0));
+      caughtUp &= page.path("caughtUp").asBoolean(true);
     }
-    return Answer.json(answer.put("caughtUp", true));
+    return Answer.json(answer.put("caughtUp", caughtUp));
   }
 
   private Action list(Incoming in, Search search, String field) throws Rejection {

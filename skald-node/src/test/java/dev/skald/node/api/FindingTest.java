@@ -42,8 +42,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -320,6 +322,51 @@ class FindingTest {
     assertThat(changes(beforeTheCopy).at("/entries/0/object").asString()).startsWith("new");
   }
 
+  private List<String> objectsFrom(long time) {
+    Answer start = get(finding::changes, "changes/till?from=" + time);
+    assertThat(start.status()).isEqualTo(200);
+    List<String> objects = new ArrayList<>();
+    Deque<JsonNode> cursors = new ArrayDeque<>(Json.tree(start.body()).path("next").values());
+    while (!cursors.isEmpty()) {
+      JsonNode page = changes(cursors.remove().asString());
+      page.path("entries").forEach(entry -> objects.add(entry.path("object").asString()));
+      if (!page.path("caughtUp").asBoolean()) {
+        page.path("next").forEach(cursors::add);
+      }
+    }
+    return objects;
+  }
+
+  @Test
+  void theFeedBeginsAtAPastTimeAcrossRetentionsAndLeaders() {
+    addOneByOne("first", 300);
+    cluster.time().runFor(50);
+    long middle = cluster.time().trueMillis();
+    cluster.time().runFor(50);
+    addOneByOne("second", 20);
+    restart(app(Duration.ofMinutes(10)));
+    addOneByOne("third", 20);
+    restart(APP);
+
+    assertThat(objectsFrom(middle)).hasSize(40).noneMatch(key -> key.startsWith("first"));
+    assertThat(objectsFrom(cluster.time().trueMillis() + 60_000)).isEmpty();
+
+    new Pace(cluster).advance(Duration.ofMinutes(20));
+    cluster.time().runFor(2000);
+    assertThat(get(finding::changes, "changes/till?from=" + middle).status()).isEqualTo(410);
+  }
+
+  @Test
+  void aTimeThatTheFeedCannotBeginAtIsRefused() {
+    Answer old = get(finding::changes, "changes/till?from=2001-01-01T00:00:00Z");
+    assertThat(old.status()).isEqualTo(410);
+    assertThat(Json.tree(old.body()).path("detail").asString()).contains("whole only after 20");
+    for (String query :
+        List.of("from=", "from=noon", "from=5&cursor=" + firstCursors().getFirst())) {
+      assertThat(get(finding::changes, "changes/till?" + query).status()).as(query).isEqualTo(400);
+    }
+  }
+
   @Test
   void aFollowerIsToldOfEntriesThatExpiredUnderARetentionThatCameAndWent() {
     String before = firstCursors().getFirst();
@@ -363,7 +410,7 @@ class FindingTest {
     FeedCursor at = FeedCursor.decode(marked);
     String cursor =
         new FeedCursor(
-                at.from(), at.to(), at.batch(), at.time(), at.retentionMillis(), at.history(), 0)
+                at.from(), at.to(), at.batch(), at.time(), at.retentionMillis(), at.history(), 0, 0)
             .encode();
     addOneByOne("early", 20);
     cluster.time().runFor(120_000); // They are checkpointed.

@@ -18,10 +18,15 @@ public final class FeedReader {
 
   /** Starts at the present. {@code ask} gives the body of a request's successful answer. */
   public FeedReader(String type, Function<Request, JsonNode> ask) {
+    this(type, 0, ask);
+  }
+
+  /** Starts at that time, in epoch milliseconds. */
+  public FeedReader(String type, long since, Function<Request, JsonNode> ask) {
     search = new Search.Changes(type);
     this.ask = ask;
     // Each shard passes the rest of the hashes on, as it does after a split.
-    cursors.add(new FeedCursor(0, Topology.HASHES, FeedCursor.NOW, 0, 0, 0, 0).encode());
+    cursors.add(FeedCursor.at(0, Topology.HASHES, since).encode());
     for (int i = 0; i < cursors.size(); i++) {
       read(i);
     }
