@@ -74,6 +74,8 @@ Read these first. Every other entry follows, by subject.
 | [When a sink may take a partition](sink-admission.md) | Connect tells a connector of new offsets before it sets them, so only a task can know that they were set. |
 | [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
+| [A cut with no global pause](timed-cut.md) | A shard that cuts by its own clocks need wait only for those. |
+| [The feed from a past time](feed-from-a-time.md) | Dates need not rise, but a block's expiry proves that all before it are too early. |
 | [Backups in object storage](object-storage.md) | A bucket has no lock, but the numbers of the cuts can fence its deletes. |
 | [Webhooks stop inferring](declared-webhooks.md) | A margin that cost nothing for a search would have refused hours of payments. |
 | [Lifetimes and accounts](declared-services.md) | Silence can select the stall without stopping the node, and only a request in doubt need keep its credentials. |

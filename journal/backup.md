@@ -62,7 +62,7 @@ One seed in seven takes backups under its faults and restores the last. 3,500 se
 | restore-new-keys | 7 | `STEPS_APPLY_ONCE` |
 | restore-calls-not-held | 7 | `STEPS_APPLY_ONCE` |
 
-No seed catches the first three since [shards are held still](bugs/backup-reorders-client-writes.md) after their cuts. A held shard sends nothing from after its cut,
+The hold has since been replaced by [a timed cut](timed-cut.md). No seed catches the first three since [shards are held still](bugs/backup-reorders-client-writes.md) after their cuts. A held shard sends nothing from after its cut,
 and an attempt whose hold ran out is discarded. So `ChannelTest` checks the stamps, and `BackupMomentTest` the hold. The seeds still notice an inconsistent cut:
 with neither stamps nor hold (`cut-at-any-moment`), 4 of the first 26 restores failed.
 

@@ -78,7 +78,7 @@ def test_real_answers_fit_the_description(node):
     assert [entry for cursor in cursors for entry in api.ask("notebook.changes", 200, cursor=cursor)["entries"]]
     assert api.ask("notebook.list", 200, prefix="described", state="true")["objects"]
     assert api.ask("filing.list", 200, headers={"status": "completed", "from": "0"})["sagas"]
-    for name in ("filing.list", "purse.list", "purse.changes"):
+    for name in ("filing.list", "purse.list", "purse.changes", "filing.changes"):
         api.ask(name, 200)
     look_up(api)
     assert set(api.operations) - api.succeeded == {"stream"}  # It has no JSON answer.

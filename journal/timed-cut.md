@@ -1,0 +1,50 @@
+# A cut with no global pause
+
+## Problem
+
+[A backup](backup.md) held every shard still from its own cut until all had cut, so that [no client's later write was kept without its earlier one](bugs/backup-reorders-client-writes.md).
+The hold ran out after 2 s, and that spoilt the attempt. On 450 hosts of one core no backup got its cut: some shard was always slower than that, and every attempt paused the rest for 2 s.
+Any split or change of leader during the attempt spoilt it too.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A longer hold | The pause is as long as the slowest shard takes. |
+| Stamps alone | Sagas stay whole, but one client's writes do not. That was the bug. |
+| Give clients a stamp to send back | Only our own clients would, and causes also pass through people and providers. |
+| Each shard cuts at a time that it was told beforehand, and waits out its own uncertainty, as Spanner's commit wait does | Chosen. |
+| The same, with each shard told a delay in place of a time | Needs no agreement of clocks. But the wait is then the coordinator's round trip to a busy shard, and cuts could not recur with no coordinator. |
+
+A cut is now named by its time. A leader ends a batch with it once the ceiling of its time gets there, and runs no turn until that batch is sealed. It then seals nothing more until
+the floor has passed the time by 30 ms. An answer from after the cut therefore leaves only when every other shard would cut before its next turn. The 30 ms are twice the 10 ms that a right clock may
+be off, and the 10 ms by which `ShardClock` rounds a ceiling down. Stamps keep sagas whole whatever the clocks say.
+
+## What had to be settled
+
+- **The appointment is a row.** A new leader and both halves of a split take the cut before their first turn. So a shard may have no leader at the time, and a hand-over need not be put off.
+- **Lateness is judged by the coordinator's stopwatch,** and not by the shards' clocks, or one fast shard would fail every backup. The notice is twice the slowest round so far, and doubles each time that it is missed.
+  The time itself is the median of the shards'.
+- **A cut's own batch bears the stamp before it.** A starved shard has a high ceiling, and cuts early. Had its parcels carried the new cut, every receiver would have cut early too, and waited.
+- **Backups keep their count,** apart from the cut's time. With the time as its number, a cluster that had gone back could pass the bucket's test of lineage after one backup to anywhere else.
+- **A split is stamped.** A sender that had not cut could learn of a later split from its node's map, and open a channel to a shard that the backup lacks. Each `ShardSpec` now carries the cut before its split,
+  and a leader uses a map only once it has reached that. Ignoring the map, and learning splits only from receipts, would have needed no stamp, but finds a thousand shards one round trip at a time.
+- **The directory's agreement has no stamp.** It leaves after a commit, so the wait covers it while clocks are right. A restore already allows for routes and builds that changed after its backup.
+- **The hold stays for format 5,** in `HeldCut` and `CutHold`. This release's command must back up a cluster of 0.5.0 before the upgrade, and a node must honour a hold during it.
+
+## Wrong guesses
+
+- The coordinator first asked for the cut as soon as it thought the time had come. Its estimate of the shards' clocks is an upper bound, by as much as a round takes, so after a slow round it made every shard
+  cut early and wait: the global pause again. A test with a slow first round showed a start answered 1.5 s late. It now sleeps one slowest round longer.
+- I expected random seeds to catch a shard that cuts only when it is asked. Several minutes of seeds did not, because the request usually comes within the 30 ms. It takes a shard that is frozen at the time.
+
+## Checked
+
+`BackupMomentTest` has writers that go from shard to shard, under right clocks 20 ms apart, one wrong clock with and without a node down, a late arming, a lost leader, a split, and a shard that is frozen for 12 s.
+With every clock up to 400 ms wrong it audits the channels. The seeds that restore now audit the channels of every backup that they take, and the order of three such writers.
+Ten planted bugs, `cut-*` and `split-has-no-stamp`, each have a test that catches them.
+
+## Left
+
+A machine that is suspended across the cut for under a second wakes with a ceiling that is too low, and may take a later write into the cut before a peer corrects it. Sagas are not affected.
+The files of a cut are on one node, so a backup still starts again if that node dies before it has uploaded them.
