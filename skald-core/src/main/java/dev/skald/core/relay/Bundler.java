@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Bundler {
   /** The least time between a link's writes. See journal/routers.md. */
-  static final long SPACING_NANOS = Long.getLong("sp", 3000) * 1000;
+  static final long SPACING_NANOS = 3_000_000;
 
   /** A loop with many busy links spaces them further, so that it makes one write in this time. */
-  static final long NANOS_A_WRITE = Long.getLong("nw", 400) * 1000;
+  static final long NANOS_A_WRITE = 400_000;
 
   /** A bundle with an undo waits only for this. */
   private static final long URGENT_SPACING_NANOS = 1_000_000;

@@ -136,17 +136,6 @@ public final class RouterTier {
       forwarding = true;
     }
     Routers routers = new Routers(clusterMap.routers());
-    if (Boolean.getBoolean("skald.grid")) {
-      // The best case of a grid: fixed links, bundles, and no leases or probes at all.
-      int nodes = clusterMap.nodeCount();
-      int width = (int) Math.ceil(Math.sqrt(nodes));
-      return new Routes(
-          routers,
-          node -> {
-            int corner = self - self % width + node % width;
-            return corner == self ? node : corner < nodes ? corner : corner - width;
-          });
-    }
     if (routers.size() > 0 && !partners.topology().equals(clusterMap.topology())) {
       partners = partnersIn(clusterMap.topology());
     }
