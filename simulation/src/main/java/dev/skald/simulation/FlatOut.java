@@ -26,7 +26,7 @@ final class FlatOut {
   /** A modest core, whose writes cost what they do in {@link Peak}. */
   static final Costs COSTS = new Costs(18, 30, 100, 12);
 
-  private static final int ROUND_TRIP_MICROS = 2500;
+  static final int ROUND_TRIP_MICROS = 2500;
   private static final int RAMP_MICROS = 100_000;
   private static final int RETRY_MILLIS = 100;
 
@@ -102,8 +102,8 @@ final class FlatOut {
   private Sample sample;
   private long ids;
 
-  FlatOut(int hosts, int loops, int routers, int underWayEach) {
-    site = new Site(hosts, loops, routers, ROUND_TRIP_MICROS);
+  FlatOut(Site site, int underWayEach) {
+    this.site = site;
     cluster = site.found(Tidewell.app(Provider.ADDRESS));
     time = cluster.time();
     random = cluster.newRandom();
@@ -115,7 +115,7 @@ final class FlatOut {
             charge -> CompletableFuture.completedFuture(Peak.verdictOn(charge)));
     cluster.nodes().forEach(node -> node.setCosts(COSTS));
     List<Node> entrances = site.entrancesOf(cluster);
-    for (int i = 0; i < hosts * underWayEach; i++) {
+    for (int i = 0; i < site.hosts() * underWayEach; i++) {
       Node node = entrances.get(i % entrances.size());
       time.afterMicros(random.nextInt(RAMP_MICROS), () -> checkout(node));
     }

@@ -2,6 +2,7 @@ package dev.skald.simulation;
 
 import dev.skald.api.App;
 import dev.skald.api.Http;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.json.Json;
@@ -32,10 +33,12 @@ final class Peak {
   static final String HEADING =
       "hosts routers         period | finished %  p50 ms  p99 ms | writes/s a host  links";
 
-  /** What may be killed, with no word to its peers, once the first period has been measured. */
-  enum Victim {
-    HOST,
-    ROUTER
+  /** What may happen once the first period has been measured. Nobody is told of it. */
+  enum Mishap {
+    HOST_DIES,
+    ROUTER_DIES,
+    /** Three hosts that replicate together become three times slower. */
+    TRIO_SLOWS
   }
 
   /** A write costs its sender about 35 µs, and the network's and the reader's shares count too. */
@@ -58,6 +61,7 @@ final class Peak {
   private final Timeline time;
   private final RandomGenerator random;
   private final boolean prefixed;
+  private final Costs costs;
   private Period period = new Period();
   private long ids;
 
@@ -86,19 +90,29 @@ final class Peak {
     time = cluster.time();
     random = cluster.newRandom();
     cluster.outside().serve(Provider.ADDRESS.getHost(), this::charge);
+    costs = poor ? POOR_COSTS : COSTS;
     if (poor) {
-      Site.spoil(cluster, POOR_COSTS);
+      Site.spoil(cluster, costs);
     } else {
-      cluster.nodes().forEach(node -> node.setCosts(COSTS));
+      cluster.nodes().forEach(node -> node.setCosts(costs));
     }
     repeat(checkouts, this::checkout);
     repeat((double) events / EVENT_BATCH, this::track);
     time.runFor(SETTLE_MILLIS);
   }
 
-  /** Cuts a machine's power, and lets a few seconds pass. Clients avoid it from then on. */
-  void kill(Victim victim) {
-    cluster.node(victim == Victim.HOST ? site.hosts() / 2 : site.hosts()).losePower();
+  /** Causes it, and lets a few seconds pass. Clients avoid a dead node. */
+  void suffer(Mishap mishap) {
+    switch (mishap) {
+      case HOST_DIES -> cluster.node(site.hosts() / 2).losePower();
+      case ROUTER_DIES -> site.routersOf(cluster).getFirst().losePower();
+      case TRIO_SLOWS ->
+          cluster
+              .topology()
+              .shardOf(Topology.HASHES / 3)
+              .nodes()
+              .forEach(node -> cluster.node(node).setCosts(costs.times(3)));
+    }
     time.runFor(RECOVERY_MILLIS);
   }
 

@@ -127,8 +127,11 @@ public final class Simulate implements Callable<Integer> {
   @Option(
       names = "--routers",
       paramLabel = "N",
-      description = "With --peak or --flat-out, how many routers of four loops take the clients.")
+      description = "With --peak or --flat-out, how many routers take the clients.")
   int routers;
+
+  @Option(names = "--router-loops", paramLabel = "N", description = "Each of those routers' loops.")
+  int routerLoops = Site.ROUTER_LOOPS;
 
   @Option(
       names = "--poor",
@@ -136,11 +139,12 @@ public final class Simulate implements Callable<Integer> {
   boolean poor;
 
   @Option(
-      names = "--kill",
-      paramLabel = "VICTIM",
+      names = "--then",
+      paramLabel = "MISHAP",
       split = ",",
-      description = "With --peak, measures again three seconds after a HOST or a ROUTER has died.")
-  List<Peak.Victim> kill = new ArrayList<>();
+      description =
+          "With --peak, measures again three seconds after each of: ${COMPLETION-CANDIDATES}.")
+  List<Peak.Mishap> mishaps = new ArrayList<>();
 
   @Option(
       names = "--prefixed",
@@ -169,8 +173,8 @@ public final class Simulate implements Callable<Integer> {
     if (replay != null) {
       return replay(replay);
     }
-    if (routers < 0) {
-      System.err.println("--routers can't be negative");
+    if (routers < 0 || (routers > 0 && routerLoops < loops)) {
+      System.err.println("--routers can't be negative, or have fewer loops than the hosts");
       return CommandLine.ExitCode.USAGE;
     }
     if (!scale.isEmpty()) {
@@ -220,18 +224,18 @@ public final class Simulate implements Callable<Integer> {
       System.err.println("--round-trip and --millis must be at least 1");
       return CommandLine.ExitCode.USAGE;
     }
-    if (routers < 2 && kill.contains(Peak.Victim.ROUTER)) {
-      System.err.println("--kill ROUTER needs at least 2 routers");
+    if (routers < 2 && mishaps.contains(Peak.Mishap.ROUTER_DIES)) {
+      System.err.println("ROUTER_DIES needs at least 2 routers");
       return CommandLine.ExitCode.USAGE;
     }
     System.out.println(Peak.HEADING);
     for (int size : peak) {
-      Site site = new Site(size, loops, routers, roundTripMicros);
+      Site site = new Site(size, loops, routers, routerLoops, roundTripMicros);
       Peak load = new Peak(site, poor, prefixed, checkouts, events);
       System.out.println(load.measure("at first", millis));
-      for (Peak.Victim victim : kill) {
-        load.kill(victim);
-        System.out.println(load.measure("less a " + victim, millis));
+      for (Peak.Mishap mishap : mishaps) {
+        load.suffer(mishap);
+        System.out.println(load.measure(mishap.name(), millis));
       }
     }
     return 0;
@@ -244,7 +248,9 @@ public final class Simulate implements Callable<Integer> {
     }
     System.out.println(FlatOut.HEADING);
     for (int size : flatOut) {
-      FlatOut load = new FlatOut(size, loops, routers, underWay);
+      FlatOut load =
+          new FlatOut(
+              new Site(size, loops, routers, routerLoops, FlatOut.ROUND_TRIP_MICROS), underWay);
       load.measure(millis);
       System.out.println(load.measure(millis).line());
     }

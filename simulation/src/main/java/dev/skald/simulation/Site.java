@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  *
  * @param loops each host's, and each leads a shard
  */
-record Site(int hosts, int loops, int routers, int roundTripMicros) {
+record Site(int hosts, int loops, int routers, int routerLoops, int roundTripMicros) {
   static final int ROUTER_LOOPS = 4;
 
   // Far less than a real node has, so that a thousand fit in one heap.
@@ -25,6 +25,10 @@ record Site(int hosts, int loops, int routers, int roundTripMicros) {
 
   private static final int STOLEN_MICROS = 10_000;
 
+  Site(int hosts, int loops, int routers, int roundTripMicros) {
+    this(hosts, loops, routers, ROUTER_LOOPS, roundTripMicros);
+  }
+
   /** Gives a healthy cluster, whose links keep their order and whose work takes no time yet. */
   Cluster found(App app) {
     Layout layout = new Layout(hosts, loops, loops * hosts, SETTINGS).withRouters(routers);
@@ -32,7 +36,7 @@ record Site(int hosts, int loops, int routers, int roundTripMicros) {
     cluster.network().setRoundTripMicros(roundTripMicros);
     cluster.network().keepOrder();
     for (Node router : routersOf(cluster)) {
-      router.setClientLoops(Math.max(0, ROUTER_LOOPS - loops));
+      router.setClientLoops(Math.max(0, routerLoops - loops));
       router.crash();
       router.start();
     }

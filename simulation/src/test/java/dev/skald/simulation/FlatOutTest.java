@@ -29,7 +29,7 @@ class FlatOutTest {
       int frames,
       int bytes,
       int links) {
-    FlatOut load = new FlatOut(nodes, 1, routers, underWay);
+    FlatOut load = new FlatOut(new Site(nodes, 1, routers, FlatOut.ROUND_TRIP_MICROS), underWay);
     load.cluster.nodes().forEach(node -> node.setCosts(SLOW_CORE));
     load.measure(settling);
     FlatOut.Sample sample = load.measure(measured);

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ public final class ClusterMap {
   private final Topology founding;
   private volatile Topology topology;
   private volatile NavigableMap<Integer, NodeSpec> nodes = Collections.emptyNavigableMap();
+
+  /** The first of those again, since every frame looks its sender up. */
+  private volatile @Nullable NodeSpec[] byId = {};
+
   private volatile List<Integer> routers = List.of();
   private volatile History history = History.FIRST;
   private volatile Placements placements = Agreement.INITIAL.placements();
@@ -84,7 +89,8 @@ public final class ClusterMap {
   }
 
   public @Nullable NodeSpec node(int id) {
-    return nodes.get(id);
+    @Nullable NodeSpec[] known = byId;
+    return id >= 0 && id < known.length ? known[id] : nodes.get(id);
   }
 
   /** Empty if the node has none, or is not known. */
@@ -217,6 +223,7 @@ public final class ClusterMap {
       NavigableMap<Integer, NodeSpec> next = new TreeMap<>(nodes);
       later.forEach(node -> next.put(node.id(), node));
       nodes = next;
+      byId = IntStream.range(0, next.size()).mapToObj(next::get).toArray(NodeSpec[]::new);
       List<Integer> active =
           next.values().stream()
               .filter(node -> node.router() && node.state() == NodeSpec.State.ACTIVE)
