@@ -25,7 +25,6 @@ final class CommitSpacing {
   private static final double LEAST_OVERLAP = 0.25;
 
   private final Loop loop;
-  private final Runnable alarm = () -> alarmSet = false;
 
   /** It falls quickly and rises slowly, so it leaves out most of the time spent in queues. */
   private long quickCommitNanos;
@@ -56,7 +55,7 @@ final class CommitSpacing {
     }
     if (!alarmSet) {
       alarmSet = true;
-      loop.schedule((left + LEAST_WAIT_NANOS) / 1_000_000, alarm);
+      loop.schedule((left + LEAST_WAIT_NANOS) / 1_000_000, () -> alarmSet = false);
     }
     return true;
   }
