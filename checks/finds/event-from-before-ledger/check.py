@@ -1,6 +1,7 @@
 """0.4.0 credits Ann's payment to her wallet, and a client uses a key that looks like those of two later events. The route is closed, Bob
 pays, and the cluster is upgraded to a build that sends payments to sales. Ann's repeat must have no effect, and never get 2xx or 410.
-Nor must Bob's event, until the time of the closing is declared: then it completes his sale. Cy pays after the upgrade, and needs no declaration.
+Nor must Bob's event, until the time of the closing is declared: then it completes his sale. Cy pays after the upgrade, and waits for it too,
+since 0.4.0 took events that were dated ahead.
 """
 
 import os
@@ -38,7 +39,7 @@ c.jvm.append(f"-Ddrained={created['ann'] + 20}")
 declared = answers_of(builds[2])
 ends = {order: (c.saga("sale/" + order)["status"], c.state("wallet/" + order)["balance"]) for order in created}
 verdict(
-    undeclared == {"ann": 409, "bob": 409, "cy": 200}
+    undeclared == {"ann": 409, "bob": 409, "cy": 409}
     and declared == {"ann": 409, "bob": 200, "cy": 200}
     and ends == {"ann": ("running", 100), "bob": ("completed", 1), "cy": ("completed", 1)},
     f"the events got {undeclared}, and then {declared}; sales and wallets: {ends}",

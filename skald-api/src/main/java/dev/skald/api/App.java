@@ -168,7 +168,8 @@ public record App(
 
   /**
    * Says that release 0.4.0 delivered no event of this webhook that is dated after {@code at}. On a
-   * cluster that ran it, only events after that time, or else after the upgrade, are delivered.
+   * cluster that ran it, only events after that time are delivered. Without this, they must be
+   * dated over a twentieth of the retention after the upgrade.
    */
   public App drainedWebhook(String route, Instant at) {
     if (webhooks.stream().noneMatch(webhook -> webhook.name().equals(route))) {

@@ -4,6 +4,7 @@ import dev.skald.model.json.Json;
 import dev.skald.model.json.Notations;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
+import org.jspecify.annotations.Nullable;
 
 /** The sink's settings. */
 final class SinkConfig extends ClusterConfig {
@@ -37,6 +39,11 @@ final class SinkConfig extends ClusterConfig {
   private static final Pattern MAPPING =
       Pattern.compile(
           "skald\\.(object|saga|handler)|((key|value|header)\\.converter|transforms|predicates)(\\..*)?");
+
+  /** Kafka's own classes, which read nothing but the record, and its converters' short names. */
+  private static final Pattern KAFKAS_OWN =
+      Pattern.compile(
+          "org\\.apache\\.kafka\\.connect\\..*|(ByteArray|String|Json|SimpleHeader|Boolean|Short|Integer|Long|Float|Double)(Converter)?");
 
   private static final int DIGEST_DIGITS = 12;
 
@@ -116,10 +123,35 @@ final class SinkConfig extends ClusterConfig {
                 .formatted(converter));
       }
     }
+    if (toleratesErrors(settings)) {
+      pluginSettings(settings).forEach(plugin -> requireSameFailures(plugin, settings.get(plugin)));
+    }
     try {
       replayUntil = Instant.parse(Notations.isoTime(getString(REPLAY_UNTIL)));
     } catch (DateTimeException e) {
       throw new ConfigException(REPLAY_UNTIL + " must be a time such as 2030-01-31T09:00:00Z");
+    }
+  }
+
+  /** The settings that name code which Connect runs on a record. */
+  private static List<String> pluginSettings(Map<String, String> settings) {
+    List<String> all =
+        new ArrayList<>(List.of("key.converter", "value.converter", "header.converter"));
+    for (String kind : List.of("transforms", "predicates")) {
+      for (String alias : Objects.toString(settings.get(kind), "").split(",", -1)) {
+        all.add(kind + "." + alias.strip() + ".type");
+      }
+    }
+    return all;
+  }
+
+  /** Connect writes the dead letter of a record that such code fails at, and tells no task. */
+  private static void requireSameFailures(String setting, @Nullable String value) {
+    String plugin = Objects.toString(value, "").strip();
+    if (!plugin.isEmpty() && !KAFKAS_OWN.matcher(plugin).matches()) {
+      throw new ConfigException(
+          "Set errors.tolerance to none, or name one of Kafka's own classes in %s. If %s failed only for a while, a replay would apply a record that has become a dead letter"
+              .formatted(setting, plugin));
     }
   }
 

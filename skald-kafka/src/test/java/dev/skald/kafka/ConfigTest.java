@@ -81,6 +81,24 @@ class ConfigTest {
         .hasMessageContaining("Set value.converter");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"key.converter", "value.converter", "header.converter", "transforms.mask.type"})
+  void onlyKafkasOwnCodeMayMakeDeadLetters(String setting) {
+    Map<String, String> settings = new HashMap<>(GOOD);
+    settings.put("errors.deadletterqueue.topic.name", "dead");
+    settings.put("transforms", "first, mask");
+    settings.put(setting, "com.example.AsksARegistry");
+    assertThat(new SinkConfig(settings).name).isNotEmpty();
+
+    settings.put("errors.tolerance", "all");
+    assertThatThrownBy(() -> new SkaldSinkTask().start(settings))
+        .hasMessageContainingAll(setting, "errors.tolerance to none");
+
+    settings.put(setting, "org.apache.kafka.connect.json.JsonConverter");
+    assertThat(new SinkConfig(settings).name).isNotEmpty();
+  }
+
   @Test
   void aSourceThatCouldDropChangesIsRefused() {
     assertThat(errors(new SkaldSourceConnector()::validate, "errors.tolerance=all"))

@@ -23,11 +23,11 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -187,7 +187,7 @@ class AddedResultTest {
   }
 
   @Test
-  void anUndoShouldStallIfFormat5StoredItsActionsOutcome() {
+  void anUndoStallsIfFormat5StoredItsActionsOutcome() {
     Cluster cluster =
         new Cluster(build(false, false), new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
     Node node = cluster.node(0);
@@ -207,10 +207,60 @@ class AddedResultTest {
     String status =
         Json.tree(cluster.ask(node, Request.inspect("buy", "b")).body()).path("status").asString();
 
-    OpenBug.expect(
-        "In format 5, an action with no result stores the same as one whose result is null",
-        () -> assertThat(status).isEqualTo("compensating"),
-        () -> assertThat(status).isEqualTo("compensated"));
+    assertThat(status).isEqualTo("compensating");
+    assertThat(cluster.ask(node, new Request.ListStalled(0, "", 10)).body())
+        .asString()
+        .contains("Optional");
+  }
+
+  record Lookup() {
+    record Find() implements ExternalStep<Lookup, String> {
+      @Override
+      public CompletionStage<String> run(Lookup lookup, Attempt attempt) {
+        return new CompletableFuture<String>().completeAsync(() -> null, Runnable::run);
+      }
+
+      @Override
+      public CompletionStage<?> undo(Lookup lookup, String id, Attempt attempt) {
+        return run(lookup, attempt);
+      }
+    }
+  }
+
+  @Test
+  void aNullThatAnActionGivesReachesItsPlanAndItsUndo() {
+    Saga<String, String> find =
+        Saga.of(
+            "find",
+            String.class,
+            plan -> {
+              var found = plan.step("find", (name, done) -> new Lookup.Find());
+              plan.require("found", (name, done) -> done.get(found) != null, "it gave null");
+              return found;
+            });
+    Service<Lookup> lookup =
+        Service.of("lookup", Lookup.class, new Lookup()).withKeyLifetime(Duration.ofHours(3));
+    SagaRun<String> run = Sim.of(App.named("shop").saga(find).service(lookup)).start(find, "f", "");
+    run.await();
+
+    assertThat(run.status()).isEqualTo(SagaRun.Status.COMPENSATED);
+    assertThat(run.reason()).isEqualTo("it gave null");
+  }
+
+  @Test
+  void aPlanWaitsIfItsStepsFunctionNoLongerShowsThatItHasNoResult() {
+    Sim shop = Sim.of(quoting(false));
+    SagaRun<?> sale = shop.start(quote(false), "q", "ann");
+    shop.advance(Duration.ofSeconds(2));
+    Supplier<Work<?>> refusing =
+        () -> {
+          throw new IllegalStateException("this build takes no such card");
+        };
+    shop.forceDeploy(build(false, false).saga(quote(true, refusing))).finish();
+    shop.advance(Duration.ofMinutes(30));
+
+    assertThat(shop.stalled().toString()).contains("gave no result when it ran");
+    assertThat(sale.status()).isEqualTo(SagaRun.Status.RUNNING);
   }
 
   @Test
@@ -231,13 +281,16 @@ class AddedResultTest {
   }
 
   private static Saga<String, String> quote(boolean next) {
-    Work<?> charge = next ? new NextBank.Charge() : new Bank.Charge();
+    return quote(next, () -> next ? new NextBank.Charge() : new Bank.Charge());
+  }
+
+  private static Saga<String, String> quote(boolean next, Supplier<Work<?>> charge) {
     return Saga.of(
         "quote",
         String.class,
         plan -> {
           plan.deadline(Duration.ofDays(1));
-          var paid = plan.step("charge", (name, done) -> charge);
+          var paid = plan.step("charge", (name, done) -> charge.get());
           plan.awaitSignalOrContinue("review", Boolean.class, Duration.ofMinutes(20));
           plan.require("paid", (name, done) -> !next || done.get(paid) != null, "it got null");
           return paid.map(String::valueOf);

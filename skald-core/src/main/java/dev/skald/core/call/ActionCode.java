@@ -95,7 +95,7 @@ record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call 
           "in this build, " + model.name() + " takes a result, but none was stored");
     }
     byte[] stored = call.result().length == 0 ? Stored.ofNull() : call.result();
-    Object result = model.resultCodec().fromStore(stored);
+    Object result = model.readKept(stored);
     return requireNonNull(
         ((ExternalStep<Object, Object>) action).undo(service().instance(), result, attempt));
   }

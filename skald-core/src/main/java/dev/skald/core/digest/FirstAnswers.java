@@ -13,7 +13,6 @@ import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.KeptResults;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.json.BadJsonException;
-import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnreadableException;
@@ -50,7 +49,7 @@ public record FirstAnswers(TurnContext context) {
     KeptResults kept = context.catalog.keptResults();
     SagaModel plan = context.catalog.saga(saga.type(), version);
     Class<?> declared = plan == null ? Object.class : plan.saga().resultType();
-    boolean quotable = !isOnlyStoredForm(stored, classes) || !mayHaveBeenTooLarge(saga, stored);
+    boolean quotable = !mayShowHiddenFields(stored, classes);
     if (quotable && kept.isCurrent(declared, classes, hash, stored)) {
       return new Response(ResultCode.OK, Stored.json(stored), hash);
     }
@@ -66,50 +65,22 @@ public record FirstAnswers(TurnContext context) {
             throw gone(String.valueOf(cannot.getMessage()), stored, quotable);
           }
         };
-    return run(saga, "migrate", stored, migration);
-  }
-
-  private <T> T run(Address saga, String what, byte[] stored, UserCode.Code<T> code)
-      throws Failure {
     try {
-      return context.user.runFirmly(saga, UserCode.inputOf(what, stored), code);
+      return context.user.runFirmly(saga, UserCode.inputOf("migrate", stored), migration);
     } catch (Failure failure) {
       throw RequestBody.ofPossibleRepeat(failure);
     }
   }
 
-  /** Format 4 left out the clients' form if that was the same, or {@link #mayHaveBeenTooLarge}. */
-  private static boolean isOnlyStoredForm(byte[] stored, List<String> classes) {
+  /**
+   * Format 4 left out the clients' form if that was the same, but also if it was too large. What is
+   * left may have the fields that answers hide, so only its class may show it.
+   */
+  private static boolean mayShowHiddenFields(byte[] stored, List<String> classes) {
     return classes.isEmpty()
         && Stored.isVersioned(stored)
         && !Stored.isSingleValue(stored)
         && !Stored.hasShownForm(stored);
-  }
-
-  /**
-   * Format 4 dropped the clients' form of a callback's result if both forms passed the limit
-   * together. What is left has the fields that answers hide.
-   */
-  private boolean mayHaveBeenTooLarge(Address saga, byte[] stored) throws Failure {
-    return stored.length > Json.MAX_BYTES / 2
-        || run(
-            saga,
-            "measure",
-            stored,
-            () ->
-                context.catalog.objects().stream()
-                    .flatMap(object -> object.handlers().stream())
-                    .filter(handler -> handler.kind() == Handler.Kind.CALLBACK)
-                    .anyMatch(callback -> passesLimit(callback.resultCodec(), stored)));
-  }
-
-  private static boolean passesLimit(Codec<Object> codec, byte[] stored) {
-    try {
-      int room = Json.MAX_BYTES - stored.length - 1;
-      return Json.writeAnswerUpTo(codec.knownPartOf(stored), room) == null;
-    } catch (UnreadableException | BadJsonException ofAnotherClass) {
-      return false;
-    }
   }
 
   private static Failure gone(String why, byte[] stored, boolean quotable) {

@@ -647,31 +647,52 @@ final class Planner {
       if (detail == null || detail.result().length == 0) {
         return noResult(branch.step);
       }
-      Codec<Object> codec = resultCodec(branch, detail.name());
-      return isVoid(codec) ? noResult(branch.step) : codec.fromStore(detail.result());
+      String owner = branch.target.type();
+      ServiceModel service = branch.kind == Branch.Kind.CALL ? catalog.service(owner) : null;
+      ObjectModel object = branch.kind == Branch.Kind.CALL ? null : catalog.object(owner);
+      ActionModel action = service == null ? null : service.action(detail.name());
+      Handler handler = object == null ? null : object.handler(detail.name());
+      if (action != null) {
+        return action.hasResult() ? action.readKept(detail.result()) : noResult(branch.step);
+      } else if (handler != null) {
+        Codec<Object> codec = handler.resultCodec();
+        return isVoid(codec) ? noResult(branch.step) : codec.fromStore(detail.result());
+      }
+      throw new UnreadableException(
+          "it is the result of " + owner + "." + detail.name() + ", which is gone");
     }
 
-    /** Stands for a result that the step did not give, unless this build's plan expects one. */
+    /** Stands for a result that the step did not give, if this build's plan expects none. */
     private @Nullable Object noResult(int index) {
       Plan.Entry<Object> step = model.step(index);
-      if (!resultless.testBit(index) && expectsResults(step)) {
+      if (!resultless.testBit(index) && mayExpectResults(step)) {
         throw new UnreadableException(
-            "the step %s gave no result when it ran. Give it one only in another version of the plan"
+            "the step %s gave no result when it ran, and its function no longer gives work that has none. Make such a change only in another version of the plan"
                 .formatted(step.name()));
       }
       resultless = resultless.setBit(index);
       return step.kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
     }
 
-    /** A plan does not declare the type of a step's result, so its work must tell. */
-    private boolean expectsResults(Plan.Entry<Object> step) {
+    /**
+     * A plan does not declare the type of a step's result, so only its work can show that it has
+     * none. An optional step need not show that, since it gives the plan no null.
+     */
+    private boolean mayExpectResults(Plan.Entry<Object> step) {
+      List<Codec<Object>> results = resultCodecsOf(step);
+      return results.isEmpty()
+          ? step.kind() != Plan.Kind.OPTIONAL
+          : results.stream().noneMatch(Done::isVoid);
+    }
+
+    private List<Codec<Object>> resultCodecsOf(Plan.Entry<Object> step) {
       try {
         List<?> all = step.work().apply(inputOf(saga, model), this);
-        return !all.isEmpty() && all.stream().map(this::resultCodecOf).noneMatch(Done::isVoid);
+        return all.stream().map(this::resultCodecOf).toList();
       } catch (UnreadableException | DamagedException passedOn) {
         throw passedOn;
       } catch (Refusal | RuntimeException givesNoWork) {
-        return false;
+        return List.of();
       }
     }
 
@@ -684,21 +705,6 @@ final class Planner {
 
     private static boolean isVoid(Codec<Object> codec) {
       return codec.type().hasRawClass(Void.class);
-    }
-
-    private Codec<Object> resultCodec(Branch branch, String name) {
-      String owner = branch.target.type();
-      ServiceModel service = branch.kind == Branch.Kind.CALL ? catalog.service(owner) : null;
-      ObjectModel object = branch.kind == Branch.Kind.CALL ? null : catalog.object(owner);
-      ActionModel action = service == null ? null : service.action(name);
-      Handler handler = object == null ? null : object.handler(name);
-      if (action != null) {
-        return action.resultCodec();
-      } else if (handler != null) {
-        return handler.resultCodec();
-      }
-      throw new UnreadableException(
-          "it is the result of " + owner + "." + name + ", which is gone");
     }
   }
 }

@@ -525,24 +525,19 @@ public final class SagaEngine {
     if (call.purpose() == Call.Purpose.UNDO) {
       machine.undone(saga, call.key().branch());
     } else {
-
       machine.applied(
           saga,
           call.key().branch(),
           new SagaStore.Detail(
-              call.action(),
-              call.body(),
-              keepsResult(saga, call) ? result : Bytes.EMPTY,
-              call.id().seenAt(0)));
+              call.action(), call.body(), resultToKeep(saga, call, result), call.id().seenAt(0)));
     }
   }
 
-  /** An action with no result stores none, so that a build which expects one can tell. */
-  private boolean keepsResult(SagaRow saga, Call call) {
+  private byte[] resultToKeep(SagaRow saga, Call call, byte[] result) {
     ServiceModel service =
         context.catalog.service(saga.branches.get(call.key().branch()).target.type());
     ActionModel action = service == null ? null : service.action(call.action());
-    return action == null || action.hasResult() || !context.rows.writes(Format.V6);
+    return action != null && context.rows.writes(Format.V6) ? action.toKeep(result) : result;
   }
 
   public void callRefused(Call call, String reason) {

@@ -41,7 +41,7 @@ public final class Courier {
   private static final Response TOO_OLD =
       Response.problem(
           ResultCode.CONFLICT,
-          "The event is dated before the upgrade from Skald 0.4.0, which may have delivered it. Settle it by hand, or declare with drainedWebhook when that release took its last event");
+          "By its date, Skald 0.4.0 may have delivered the event. Settle it by hand, or declare with drainedWebhook the latest date that that release took");
 
   /** Couriers of two builds can withdraw each other's offers. */
   private static final int MOST_ROUNDS = 3;

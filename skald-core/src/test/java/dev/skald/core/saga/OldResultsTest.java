@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
-import dev.skald.api.Callback;
 import dev.skald.api.Command;
-import dev.skald.api.Outcome;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
@@ -27,7 +25,6 @@ import dev.skald.model.catalog.Handler;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -155,79 +152,14 @@ class OldResultsTest {
     assertThat(ofFormat4(App.named("bank"), card.picture, 0)).hasSize(600_002);
   }
 
-  record Ticket(String code) {
-    @Override
-    @SuppressWarnings("unused") // Jackson calls it.
-    public String code() {
-      return "#".repeat(1 << 20);
-    }
-  }
-
-  record Holder() {
-    record Issued() implements Callback<Holder, Ticket> {
-      @Override
-      public Holder apply(Holder holder, Outcome<Ticket> outcome, Turn<Holder> turn) {
-        return holder;
-      }
-    }
-  }
-
-  record Fussy(long euros) {
-    Fussy {
-      if (euros < 100) {
-        throw new IllegalArgumentException("too little");
-      }
-    }
-  }
-
-  /** None of its callbacks can take a price of 5. */
-  record Clerk() {
-    interface Ignoring<R> extends Callback<Clerk, R> {
-      @Override
-      default Clerk apply(Clerk clerk, Outcome<R> outcome, Turn<Clerk> turn) {
-        return clerk;
-      }
-    }
-
-    record Done() implements Ignoring<Void> {}
-
-    record Counted() implements Ignoring<Long> {}
-
-    record Checked() implements Ignoring<Fussy> {}
-
-    record Converted() implements Ignoring<Euros> {}
-  }
-
+  /** Its clients' form may have been large, by code that has gone since. */
   @Test
-  void callbacksOfOtherClassesDoNotHoldAResultUp() {
-    App app =
-        App.named("shop")
-            .object("clerk", new Clerk())
-            .saga(sagaOf(new Price(0)).returning(Price.class))
-            .migration(
-                Euros.class, Fussy.class, old -> new Euros(1 / (old.euros - 100), List.of()));
+  void soIsASmallOne() {
+    Card card = new Card("", "4111");
+    App declared = App.named("bank").saga(sagaOf(card).returning(Card.class));
 
-    assertThat(ofFormat4(app, new Price(5), 0)).isEqualTo("{\"euros\":5}");
-    assertThat(ofFormat4(app, new Price(100), 0)).isEqualTo("{\"euros\":100}");
-  }
-
-  @Test
-  void aSmallResultWhoseClientsFormWasLargeIsNotShownAsItIsStored() {
-    App app = App.named("gate").object("holder", new Holder());
-
-    assertThat(ofFormat4(app, new Ticket("4111"), 0)).startsWith("410").doesNotContain("4111");
-    assertThat(ofFormat4(app, new Price(5), 0)).isEqualTo("{\"euros\":5}");
-    assertThat(ofFormat4(app, List.of(1), 0)).isEqualTo("[1]");
-  }
-
-  @Test
-  void norShouldItBeOnceItsCallbackIsGone() {
-    String answer = ofFormat4(App.named("gate"), new Ticket("4111"), 0);
-
-    OpenBug.expect(
-        "Only a callback's class shows that format 4 dropped a small result's clients' form",
-        () -> assertThat(answer).doesNotContain("4111"),
-        () -> assertThat(answer).isEqualTo("{\"code\":\"4111\"}"));
+    assertThat(ofFormat4(App.named("bank"), card, 0)).startsWith("410").doesNotContain("4111");
+    assertThat(ofFormat4(declared, card, 0)).endsWith("\"number\":\"****\"}");
   }
 
   @Test
@@ -245,7 +177,7 @@ class OldResultsTest {
   void anUndeclaredResultOfFormat4MeetsEveryMigration() {
     App app = App.named("shop").saga(sagaOf("")).migration(Price.class, Euros.class, old -> null);
 
-    assertThat(ofFormat4(app, new Card("a", "1"), 0)).startsWith("410").contains("picture");
+    assertThat(ofFormat4(app, new Card("a", "1"), 0)).startsWith("410");
     assertThat(ofFormat4(app, List.of(new Card("a", "1")), 0)).startsWith("410");
     assertThat(ofFormat4(app, "{a}", 0)).isEqualTo("\"{a}\"");
   }

@@ -6,8 +6,9 @@ package dev.skald.model.deploy;
  *
  * @param retentionMillis the shortest retention of any node. While it is 0, they send nothing.
  * @param from an event dated before this may have lost its key under an earlier retention
- * @param until when the ledger of webhooks' events began, before which format 4 gave them such
- *     keys. It is 0 if there has always been a ledger, and {@link #UNKNOWN} until it is decided.
+ * @param until the latest date of a webhook's event that format 4 may have given such a key, and
+ *     left out of the ledger. It is 0 if there has always been a ledger, and {@link #UNKNOWN} until
+ *     it is decided.
  */
 public record KeptKeys(long retentionMillis, long from, long until) {
   /** The first format that keeps events in a ledger, and stores {@link #until}. */
@@ -27,10 +28,11 @@ public record KeptKeys(long retentionMillis, long from, long until) {
   }
 
   /**
-   * Has the ledger begin no later than {@code now}. Release 0.5.0 stored a time that lay ahead,
-   * before which every new event would be refused. A cluster with no retention yet is a new one.
+   * Format 4 has taken no event since {@code now}. It took those that were dated up to a twentieth
+   * of the retention ahead. A cluster with no retention yet is a new one.
    */
   public KeptKeys endedAt(long now) {
-    return new KeptKeys(retentionMillis, from, Math.min(until, retentionMillis == 0 ? 0 : now));
+    long latest = retentionMillis == 0 ? 0 : now + retentionMillis / 20;
+    return new KeptKeys(retentionMillis, from, Math.min(until, latest));
   }
 }

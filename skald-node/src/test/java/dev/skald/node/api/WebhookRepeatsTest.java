@@ -26,7 +26,6 @@ import dev.skald.node.webhook.Webhooks;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -274,18 +273,16 @@ class WebhookRepeatsTest extends ApiFixture {
 
   /** The first call stands for 0.4.0's delivery, which left no round. */
   @Test
-  void anEventThatWasDatedPastTheUpgradeShouldNotBeAppliedAgain() throws IOException {
+  void anEventThatWasDatedPastTheUpgradeIsNotAppliedAgain() throws IOException {
     begin("psp");
     assertThat(post("psp", Delivery.call(new Till.Add(5), "t1", "unrecorded", created)))
         .isEqualTo(200);
-    beginLedgerAt(created.minusSeconds(60));
-    post("psp", add("t1", 5));
-    long cents = cents("t1");
+    agree(new KeptKeys(DAY, 0).endedAt(created.toEpochMilli() - DAY / 20));
 
-    OpenBug.expect(
-        "Only its date tells an event that 0.4.0 has delivered from a new one",
-        () -> assertThat(cents).isEqualTo(5),
-        () -> assertThat(cents).isEqualTo(10));
+    assertThat(post("psp", add("t1", 5))).isEqualTo(409);
+    assertThat(cents("t1")).isEqualTo(5);
+    assertThat(post("psp", Delivery.call(new Till.Add(1), "t1", "e3", created.plusMillis(1))))
+        .isEqualTo(200);
   }
 
   @Test
@@ -601,7 +598,7 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   private void beginLedgerAt(Instant time) {
-    agree(new KeptKeys(DAY, 0).endedAt(time.toEpochMilli()));
+    agree(new KeptKeys(DAY, 0, time.toEpochMilli()));
   }
 
   private void deploy(App build, String... routes) throws IOException {
