@@ -89,3 +89,33 @@ We found no simple rule for it. Each option above that survives a restart needs 
 | One is dead, and another is paused for 1.3 s, three times | 1,428, 1,798 | 1,417, 1,579 |
 
 Only the fast clock changed the number of elections, from 4 to 14 and 15. Its warning blamed the sound nodes, and now names the peer too.
+
+## The last two cases
+
+Two known issues were left: a leader that restarts with a misdated entry, and a suspension of under a second. Neither may cost the healthy path a round trip.
+
+**A short suspension.** The round trip before a turn that read the time already carried the proof: both of the peer's clocks had leapt past their ceilings. Only a leap of over a second counted.
+A ceiling is a strict bound, so 10 ms and an allowance for drift are enough, provided that the *monotonic* clock has leapt too. A turn is now dropped if any leap was found since it read the time.
+We first tried to tighten the comparison of times. That fails, because the leader's stopped clock and its second peer's stale reading outvote the one fresh reading.
+
+**A restart.** [The entry must be kept](unavoidable-limits.md#a-leader-that-restarts-just-after-a-suspension), so the only action that is right in both histories is to let what it began run late.
+
+| option | verdict |
+| --- | --- |
+| The leader writes its log only once a follower has vouched for the time | It adds no wait, since the follower's sync overlaps. But it is one more frame for each commit. Not built. |
+| Hold the shard's time back by the gap | Every schedule would be late by each outage, for as long as the longest wait. Not built. |
+| The new leader rewrites the rows of the last batch | If it dies first, its successor may have only a checkpoint, and no batch. Not built. |
+| Distrust the last batch unless this replica saw it commit | That knowledge is lost at a restart, so each roll would lengthen an idle shard's last wait. Not built. |
+| **Keep the distrusted dates in a row, and have an idle leader log a closing batch** | Chosen. It reads only the shard's state, so it holds through any number of deaths, and needs nothing of Raft. |
+
+- A saga looks at the gaps only when a timer falls due, or a try follows a refusal. Looking at each reply would have spilled every saga in flight at a failover.
+- Keys are not rewritten. Their expiry pauses at a gap's first date, until the gap's end has had its retention. Followers do the same, since a store drops rows by itself.
+- A gap's dates and its end are separate numbers. With one range, a new leader's fast clock would have moved a whole day of later deadlines.
+- A shard keeps 32 gaps, and forgets the one that is shortest for its age. So it takes 32 further deaths, each of which matters more to a wait, to lose one.
+
+**The price.** A busy shard pays a comparison in each round and each batch. One that falls idle commits once more, 5 s later. What began in the last second before a leader died waits longer by the failover, or by the whole outage.
+The same gaps cover the deadlines of a short suspension, which nobody had listed.
+
+**What went wrong.** 13 of the first 400 seeds failed their replay: a resident saga that was dated again needed a record that drops its old form.
+
+`SuspendedStartTest`'s open case now passes, with cases for keys, a short suspension and an idle leader. `TimeInOutagesTest` gives its call a key, since a dropped turn is answered as at a change of leader.

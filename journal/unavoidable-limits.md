@@ -101,8 +101,8 @@ An independent tester checked each proof. Four show only that *this* design can'
 | --- | --- | --- |
 | An action's result | Take a result only from the effect's continuation. | An assumption, beside the one on undos: the application's own code returns the wrong value. |
 | A webhook's event with no id | Refuse such a delivery. | An assumption, like a client's key. 0.5.0 promised nothing for such an event either. |
-| A dead letter that Connect writes | Refuse every converter that can fail. | The assumption on converters. |
-| A leader that restarts just after a suspension | A round trip before every entry. | A known issue, since it is left for speed. |
+| A dead letter that Connect writes | Refuse every converter that can fail only for a while. | [Built](old-doubts.md). |
+| A leader that restarts just after a suspension | Let what its entry began run late. | [Built](suspended-leaders.md#the-last-two-cases). |
 
 The seven promises read as they did in 0.5.0. The assumptions on accounts, an action's own client, converters and an operator's word are new in the manual, and 0.5.0 depended on each too.
 The undo that moves a deletion is a choice between four orders, and not a pair of histories, but each of the others loses more.

@@ -3,7 +3,10 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
 import dev.skald.api.Saga;
+import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.model.json.Json;
@@ -11,7 +14,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
+import dev.skald.testkit.cluster.Pace;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A suspended machine's clocks stand still, and only its peers can show that. */
 class SuspendedStartTest {
+  record Tally(int count) {
+    @Exposed
+    record Add() implements Event<Tally> {
+      @Override
+      public Tally apply(Tally tally, Turn<Tally> turn) {
+        return new Tally(tally.count + 1);
+      }
+    }
+  }
+
   private static final Saga<Integer, Integer> ORDER =
       Saga.of(
           "order",
@@ -29,9 +42,14 @@ class SuspendedStartTest {
 
   private static final Request START = Request.start("order", "o", Json.write(1), 0);
   private static final long HOUR = 3_600_000;
+  private static final Duration RETENTION = Duration.ofMinutes(30);
 
   private final Cluster cluster =
-      new Cluster(App.named("shop").saga(ORDER), new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
+      new Cluster(
+          App.named("shop").saga(ORDER).object("tally", new Tally(0)),
+          new Layout(3, 1, 1, new Settings(RETENTION, 4 << 10, 8)),
+          1,
+          null);
   private final Node leader;
   private final Node follower;
   private final Node third;
@@ -135,10 +153,10 @@ class SuspendedStartTest {
     assertThatASagaHasItsWholeTime(loss, 20);
   }
 
-  /** Only its process knows that it may withdraw the entry, even once it has stepped down. */
+  /** The entry can then no longer be withdrawn, so it commits with its old date. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void butNotIfItsProcessAlsoRestartsBeforeTheNextElection(boolean hearsAPeerFirst) {
+  void orItsProcessAlsoRestartsBeforeTheNextElection(boolean hearsAPeerFirst) {
     third.crash();
     Network.Trap loss = deafenLeader();
     leader.suspend(HOUR);
@@ -156,11 +174,70 @@ class SuspendedStartTest {
     List.of(leader, third).forEach(Node::start);
     cluster.time().runFor(20_000);
 
-    String status = Json.tree(cluster.ask(leader, START).body()).path("status").asString();
-    OpenBug.expect(
-        "a leader that restarts just after a suspension commits an entry from the past",
-        () -> assertThat(status).isEqualTo("running"),
-        () -> assertThat(status).isEqualTo("compensated"));
+    assertThat(status()).isEqualTo("running");
+    cluster.time().runFor(45_000);
+    assertThat(status()).isEqualTo("compensated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR / 10, HOUR})
+  void aKeyHasItsWholeRetentionThenToo(long suspendedMillis) {
+    Request add = Request.call("tally", "t", "add", Json.write(new Tally.Add()), "key");
+    third.crash();
+    Network.Trap loss = deafenLeader();
+    leader.suspend(suspendedMillis);
+    leader.submit(List.of(add), answers -> {});
+    cluster.time().runFor(20);
+    leader.crash();
+    leader.setClockError(0);
+    loss.open();
+    List.of(leader, third).forEach(Node::start);
+    cluster.time().runFor(20_000);
+    assertThat(tally()).isEqualTo(1);
+
+    new Pace(cluster).advance(RETENTION.minusMinutes(1));
+    cluster.ask(leader, add);
+    assertThat(tally()).isEqualTo(1);
+
+    new Pace(cluster).advance(Duration.ofMinutes(2));
+    cluster.time().runFor(5000);
+    cluster.ask(leader, add);
+    assertThat(tally()).isEqualTo(2);
+  }
+
+  /** Followers take such an entry, and their answers show the suspension. */
+  @Test
+  void aShortSuspensionTakesNothingOffAWait() {
+    leader.suspend(400);
+    long sentAt = cluster.time().trueMillis();
+    cluster.ask(leader, START);
+    cluster.time().runFor(10_000);
+    leader.setClockError(0);
+    cluster.time().runFor(sentAt + 59_950 - cluster.time().trueMillis());
+
+    assertThat(status()).isEqualTo("running");
+    cluster.time().runFor(1000);
+    assertThat(status()).isEqualTo("compensated");
+  }
+
+  @Test
+  void theDeathOfAnIdleLeaderLengthensNoWait() {
+    cluster.ask(leader, START);
+    cluster.time().runFor(40_000);
+    cluster.nodes().forEach(Node::crash);
+    cluster.nodes().forEach(Node::start);
+    cluster.time().runFor(21_000);
+
+    assertThat(status()).isEqualTo("compensated");
+  }
+
+  private String status() {
+    return Json.tree(cluster.ask(leader, START).body()).path("status").asString();
+  }
+
+  private int tally() {
+    byte[] read = cluster.ask(leader, Request.read("tally", "t")).body();
+    return Json.tree(read).path("state").path("count").asInt();
   }
 
   private Network.Trap deafenLeader() {
@@ -177,7 +254,6 @@ class SuspendedStartTest {
     leader.setClockError(0); // Nothing falls due while the slow clock is one of two.
     cluster.time().runFor(20_000);
 
-    assertThat(Json.tree(cluster.ask(leader, START).body()).path("status").asString())
-        .isEqualTo("running");
+    assertThat(status()).isEqualTo("running");
   }
 }

@@ -14,9 +14,10 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Timeline;
-import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What handlers see of the time while nodes are down or suspended. */
 class TimeInOutagesTest {
@@ -75,15 +76,16 @@ class TimeInOutagesTest {
     assertThat(errorOfATurn()).isBetween(750L, 850L);
   }
 
-  @Test
-  void aTurnHasTheTrueTimeJustAfterAShortSuspension() {
-    leader.suspend(800);
+  @ParameterizedTest
+  @CsvSource({"800, false", "800, true", "30, false", "30, true"})
+  void aTurnHasTheTrueTimeJustAfterAShortSuspension(long millis, boolean aPeerIsDown) {
+    if (aPeerIsDown) {
+      cluster.node((leader.index() + 1) % 3).crash();
+      time.runFor(5000);
+    }
+    leader.suspend(millis);
 
-    long error = errorOfATurn();
-    OpenBug.expect(
-        "a suspension of under a second goes unnoticed",
-        () -> assertThat(error).isBetween(0L, 50L),
-        () -> assertThat(error).isBetween(-850L, -750L));
+    assertThat(errorOfATurn()).isBetween(0L, 50L);
   }
 
   private long errorOfATurn() {
@@ -95,7 +97,7 @@ class TimeInOutagesTest {
   private void send(String handler, Event<Meter> event) {
     assertThat(
             cluster
-                .ask(leader, Request.call("meter", "m", handler, Json.write(event), ""))
+                .ask(leader, Request.call("meter", "m", handler, Json.write(event), handler))
                 .status())
         .isEqualTo(200);
   }

@@ -20,6 +20,8 @@ import dev.skald.core.state.Recorder;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Sweep;
+import dev.skald.core.time.GapKeeper;
+import dev.skald.core.time.Gaps;
 import dev.skald.core.time.LastSeen;
 import dev.skald.core.time.ShardClock;
 import dev.skald.core.time.ShardTime;
@@ -68,6 +70,7 @@ public sealed class BatchContext permits TurnContext {
   private final Supplier<History> history;
 
   private final LastSeen lastSeen;
+  private final GapKeeper gapKeeper;
   private Retention retention;
   private final List<Recorder<?>> recorders = new ArrayList<>();
   private final List<Runnable> beforeSplit = new ArrayList<>();
@@ -110,6 +113,9 @@ public sealed class BatchContext permits TurnContext {
     retentionMillis = replica.retentionMillis();
 
     retention = Retention.load(rows, retentionMillis.getAsLong());
+    gapKeeper =
+        new GapKeeper(
+            rows, time, shard.nodes().size() > 1, state.time(), retentionMillis.getAsLong());
     restores = new Restores(rows);
     lineage = new Lineage(rows);
     history = replica.history();
@@ -151,6 +157,17 @@ public sealed class BatchContext permits TurnContext {
     accounts.forEach(Budget.Account::close);
   }
 
+  /** Called at the start of each round of work. */
+  public void readClocks() {
+    time.readClocks();
+    gapKeeper.noteAnySuspension(retentionMillis);
+  }
+
+  /** See {@link Gaps#latestStart}. */
+  public long latestStart(long date) {
+    return gapKeeper.gaps().latestStart(date);
+  }
+
   /** See {@link ShardTime#now}. */
   public long now() {
     return time.now();
@@ -177,6 +194,7 @@ public sealed class BatchContext permits TurnContext {
   /** Records that the shard is running, if the times of its batches may not show it. */
   public void noteRunning() {
     lastSeen.note(time);
+    gapKeeper.tick();
   }
 
   /** Whether the retention may have been raised without this node's having heard of it. */
@@ -196,7 +214,8 @@ public sealed class BatchContext permits TurnContext {
 
   /** Whether a client's key or a saga that was given that {@link #expiry} is forgotten. */
   public boolean hasExpired(long expiry) {
-    return expiry < retention.keepsFrom(retentionMillis(), passed());
+    long keptFrom = retention.keepsFrom(retentionMillis(), passed());
+    return expiry < keptFrom && expiry < gapKeeper.gaps().keepsFrom(keptFrom);
   }
 
   /** Starts reading the rows that some work will need, if they may have to come from the disk. */
@@ -251,6 +270,7 @@ public sealed class BatchContext permits TurnContext {
     if (splitting) {
       beforeSplit.forEach(Runnable::run);
     }
+    gapKeeper.endBatch();
   }
 
   /** The sealed batch is now in the committed state. */

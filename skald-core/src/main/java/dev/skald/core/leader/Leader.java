@@ -280,7 +280,7 @@ public final class Leader {
 
   /** Begins a round of the loop, and gives the queues that the scheduler may run in it. */
   public List<Task> beginRound() {
-    context.time.readClocks();
+    context.readClocks();
     if (!hasChanges()) {
       context.time.batchIsEmpty();
     }

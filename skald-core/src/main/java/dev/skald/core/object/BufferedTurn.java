@@ -61,6 +61,7 @@ final class BufferedTurn implements Turn<Object> {
   private final long now;
   private final boolean nowIsCertain;
   private final long offsetOfNow;
+  private final long wokeAt;
   private final TurnGuard guard = new TurnGuard();
 
   /** Set if the turn runs off the loop. */
@@ -97,6 +98,7 @@ final class BufferedTurn implements Turn<Object> {
     latestEpoch = context.restores.latest();
     nowIsCertain = context.time.certain();
     offsetOfNow = context.time.offset();
+    wokeAt = context.time.wokeAt();
   }
 
   void readShardThrough(SideJob.LoopAccess loop) {
@@ -189,7 +191,7 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   private Instant readTime() {
-    context.time.handlerRead(offsetOfNow);
+    context.time.handlerRead(offsetOfNow, wokeAt);
     return Instant.ofEpochMilli(now);
   }
 

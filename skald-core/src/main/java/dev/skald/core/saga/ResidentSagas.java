@@ -142,23 +142,26 @@ final class ResidentSagas extends Resident {
       changed.add(saga);
       defer(RECORD_BYTES);
     }
-    if (saga.recordedStatus != null && saga.recordedStatus != saga.status) {
+    if (saga.recordedStatus != saga.status) {
       recordAfresh(saga);
     }
   }
 
   /** Only a step's time limit moves it, and only a whole record holds it. */
   void setWake(SagaRow saga, long time) {
-    if (saga.wakeAt != time && saga.recordedStatus != null) {
+    if (saga.wakeAt != time) {
       recordAfresh(saga);
     }
     saga.wakeAt = time;
   }
 
-  private void recordAfresh(SagaRow saga) {
-    saga.recordedStatus = null;
-    record(DROPPED).varint(saga.number);
-    defer(saga.residentBytes);
+  /** Has its next record hold all of it. */
+  void recordAfresh(SagaRow saga) {
+    if (saga.recordedStatus != null) {
+      saga.recordedStatus = null;
+      record(DROPPED).varint(saga.number);
+      defer(saga.residentBytes);
+    }
   }
 
   void drop(SagaRow saga) {

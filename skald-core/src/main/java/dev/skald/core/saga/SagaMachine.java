@@ -127,6 +127,8 @@ final class SagaMachine {
 
   /** Follows each refusal with its step's next try, or with the rest before that. */
   private void tryNext(SagaRow saga) {
+    store.redate(
+        saga); // A try begins a new phase, which would hide the date of any wait beside it.
     SagaModel model = planner.planOf(saga);
     saga.stall = "";
     if (model == null) {
@@ -326,6 +328,7 @@ final class SagaMachine {
 
   /** Ends the rests and waits that are due, which begins the deadline anew, before judging that. */
   private void expire(SagaRow saga) {
+    store.redate(saga);
     tries.endDueRests(saga);
     boolean awaitsOperator =
         inDoubt.stopsTime(saga)

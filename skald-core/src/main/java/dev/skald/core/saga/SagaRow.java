@@ -16,6 +16,7 @@ import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -323,6 +324,30 @@ final class SagaRow implements Row {
       }
     }
     restartedAt = Math.max(restartedAt, time - terms.deadlineMillis());
+  }
+
+  /**
+   * Has its deadline and its stage's waits count from when they began at the latest. Says whether
+   * that has moved the stage.
+   */
+  boolean redate(LongUnaryOperator latestStart) {
+    long from = Math.max(startedAt, restartedAt);
+    if (latestStart.applyAsLong(from) > from) {
+      restartedAt = latestStart.applyAsLong(from);
+    }
+    long late = latestStart.applyAsLong(phaseAt) - phaseAt;
+    if (late == 0) {
+      return false;
+    }
+    phaseAt += late;
+    for (Branch branch : branches) {
+      if (branch.pausesDeadline()) {
+        branch.time += late;
+      } else if (branch.attempt != null && branch.limitAt() != Long.MAX_VALUE) {
+        branch.attempt = branch.attempt.postponedTo(branch.limitAt() + late);
+      }
+    }
+    return true;
   }
 
   @Nullable Signal signal(String name) {

@@ -203,6 +203,15 @@ final class SagaStore {
     }
   }
 
+  /** Lengthens the waits that it may have begun at a date which the shard does not trust. */
+  void redate(SagaRow saga) {
+    if (saga.status != SagaRow.Status.COMPENSATING
+        && saga.redate(context::latestStart)
+        && saga.isResident()) {
+      resident.recordAfresh(saga);
+    }
+  }
+
   /** Moves a resident saga to rows. */
   private void spill(SagaRow saga) {
     spilling.accept(saga);

@@ -57,7 +57,8 @@ record Tries(TurnContext context, Planner planner) {
     StepOptions.Try<Object> next = model.laterTry(branch.step, number);
     if (!rested && !next.rest().isZero()) {
       branch.state = Branch.State.RESTING;
-      branch.time = context.now() + next.rest().toMillis();
+      saga.phaseAt = context.now();
+      branch.time = saga.phaseAt + next.rest().toMillis();
       return null;
     }
     Planner.Piece piece = planner.pieceOf(saga, model, branch.step, next, refused.refusal());

@@ -10,6 +10,7 @@ import dev.skald.core.port.Store;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Rows;
+import dev.skald.core.time.Gaps;
 import dev.skald.core.time.ShardClock;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ final class ExpiryClock {
 
   private long reviewAt = Long.MIN_VALUE;
   private long reviewedUpTo;
+
+  // The shard's gaps, with the index and the time at which they were read.
+  private Gaps gaps = Gaps.NONE;
+  private long gapsReadAt;
+  private long gapsReadUpTo;
 
   /**
    * Null until the shard has one. Without it, nothing tells by how much the retention has grown.
@@ -88,6 +94,19 @@ final class ExpiryClock {
       Retention stored = Retention.load(new Rows(state), retention);
       record = stored.inForce() == 0 ? null : stored;
     }
-    return record == null ? 0 : record.keepsFrom(retention, passed);
+    return record == null
+        ? 0
+        : despiteGaps(state, record.keepsFrom(retention, passed), record.inForce());
+  }
+
+  /** The next leader may yet find that the last batch was dated in the past. */
+  private long despiteGaps(CommittedState state, long keptFrom, long retention) {
+    if (keptFrom > Gaps.leastExpiryFrom(gapsReadUpTo, retention) && state.applied() != gapsReadAt) {
+      gaps = Gaps.load(new Rows(state));
+      gapsReadAt = state.applied();
+      gapsReadUpTo = state.time();
+    }
+    long kept = gaps.keepsFrom(keptFrom);
+    return gaps.closed() ? kept : Math.min(kept, Gaps.leastExpiryFrom(gapsReadUpTo, retention));
   }
 }

@@ -13,6 +13,9 @@ final class PeerClock {
   /** A link that has been slow for one or two such periods is taken to be long. */
   private static final long PERIOD_MILLIS = 5000;
 
+  /** Two sound clocks drift apart by less than one part in this many. */
+  private static final long DRIFT_PARTS = 1000;
+
   // Its wall and monotonic clocks, in the last frame from it.
   long reading = UNKNOWN;
   int stamp = NO_STAMP;
@@ -128,11 +131,18 @@ final class PeerClock {
     return Math.min(leastRoundTrip, leastBefore);
   }
 
-  /** How far its two clocks have leapt alike past their ceilings, as when ours stood still. */
-  long commonLeap(long toleranceMillis) {
+  /**
+   * How far its two clocks have leapt alike past their ceilings, as when ours stood still. It is 0
+   * unless each has leapt by over {@code leastMillis}, and by more than clocks drift.
+   */
+  long commonLeap(long toleranceMillis, long leastMillis) {
     long wall = bounded() ? floor(heardAt) - ceiling(heardAt) : 0;
     int monotonic = stamp - (int) heardAt - stampMostAhead;
-    return Math.abs((int) (wall - monotonic)) < toleranceMillis ? wall : 0;
+    boolean alike = Math.abs((int) (wall - monotonic)) < toleranceMillis;
+    long least = Math.min(leastMillis + (heardAt - askedAt) / DRIFT_PARTS, toleranceMillis);
+    return alike && wall > 0 && (wall > toleranceMillis || Math.min(wall, monotonic) > least)
+        ? wall
+        : 0;
   }
 
   /** Starts {@link #keptPace}, if it has been heard since {@code freshFrom}. */

@@ -149,11 +149,11 @@ public final class ShardClock {
     peer.reading = reading;
     peer.heardAt = at;
     peer.stamp = stamp;
-    long lost = peer.commonLeap(DISPUTE_MILLIS);
-    if (lost > DISPUTE_MILLIS || stoodStill) {
+    long lost = peer.commonLeap(DISPUTE_MILLIS, TOLERANCE_MILLIS);
+    if (lost > 0 || stoodStill) {
       woke(at); // A dead peer's last reading stood still too, and would outvote this one.
     }
-    if (lost > DISPUTE_MILLIS) {
+    if (lost > 0) {
       leastAhead = leastAhead == UNKNOWN ? UNKNOWN : leastAhead + lost;
     }
     int roundTrip = stamp(at) - echo;
@@ -221,6 +221,10 @@ public final class ShardClock {
     }
     ownAhead = own - at;
     return own;
+  }
+
+  long wokeAt() {
+    return wokeAt;
   }
 
   private void woke(long at) {

@@ -40,6 +40,9 @@ public final class ShardTime {
   /** The least such offset of a time that a handler has read in the open batch, or NONE. */
   private long leastOffsetRead = NONE;
 
+  private long wokeAt;
+  private long firstWokeAtRead = NONE;
+
   /**
    * The least offset that any work of the open batch may have counted a wait or a lifetime from.
    */
@@ -71,6 +74,7 @@ public final class ShardTime {
     ShardClock.Estimate time = clock.estimate(passed);
     now = Math.max(passed, time.now());
     offset = now - loop.millis();
+    wokeAt = clock.wokeAt();
     leastOffset = Math.min(leastOffset, offset);
     earliest = Math.max(passed, time.earliest());
     advanceFloor();
@@ -106,9 +110,15 @@ public final class ShardTime {
     return offset;
   }
 
-  /** A handler has read the time that had this {@link #offset}. */
-  public void handlerRead(long itsOffset) {
+  /** When the machine was last found to have been suspended, as of the present {@link #now}. */
+  public long wokeAt() {
+    return wokeAt;
+  }
+
+  /** A handler has read the time that had this {@link #offset} and this {@link #wokeAt}. */
+  public void handlerRead(long itsOffset, long itsWokeAt) {
     leastOffsetRead = Math.min(leastOffsetRead, itsOffset);
+    firstWokeAtRead = Math.min(firstWokeAtRead, itsWokeAt);
   }
 
   /**
@@ -118,8 +128,9 @@ public final class ShardTime {
    */
   public @Nullable BooleanSupplier takeCheck() {
     long read = leastOffsetRead;
-    leastOffsetRead = NONE;
-    return read == NONE ? null : () -> stillFits(read);
+    long woke = firstWokeAtRead;
+    leastOffsetRead = firstWokeAtRead = NONE;
+    return read == NONE ? null : () -> stillFits(read) && clock.wokeAt() == woke;
   }
 
   /** The open batch holds nothing, so nothing rests on earlier times. */

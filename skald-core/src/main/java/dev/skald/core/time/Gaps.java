@@ -1,0 +1,102 @@
+package dev.skald.core.time;
+
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The dates that a shard does not trust, since its leader's clocks may have stood still. What began
+ * at such a date counts its wait or its lifetime from the gap's end.
+ *
+ * @param closed whether the shard's last batch did nothing but say that its leader was idle
+ */
+public record Gaps(boolean closed, List<Gap> all) implements Row {
+  /** Until a shard writes format 6. */
+  public static final Gaps NONE = new Gaps(true, List.of());
+
+  static final Key KEY = Key.of(Table.BACKUP.key().u8(40));
+
+  // How far from its batch's time a date can be.
+  private static final long BEFORE_MILLIS = 1000;
+  private static final long AFTER_MILLIS = 2000;
+
+  private static final int MOST = 32;
+
+  /**
+   * @param from the first date that is not trusted
+   * @param to the first that is trusted again
+   * @param end a time by which all that has such a date had begun
+   * @param retention that under which its keys were written
+   */
+  public record Gap(long from, long to, long end, long retention) {
+    /** Of a batch with that time, which had been sealed by {@code end}. */
+    static Gap after(long time, long end, long retention) {
+      return new Gap(time - BEFORE_MILLIS, Math.min(time + AFTER_MILLIS, end), end, retention);
+    }
+
+    /** What it can take off a wait that still runs, as a share of that wait. */
+    private double weight(long now) {
+      return (end - from) / Math.max(1.0, (double) now - from);
+    }
+  }
+
+  public static Gaps load(Rows rows) {
+    Gaps stored = rows.get(KEY, Gaps::read);
+    return stored == null ? NONE : stored;
+  }
+
+  private static Gaps read(Input in) {
+    return new Gaps(
+        in.bool(),
+        in.list(gap -> new Gap(gap.varlong(), gap.varlong(), gap.varlong(), gap.varlong())));
+  }
+
+  @Override
+  public void writeTo(Output out) {
+    out.bool(closed).varint(all.size());
+    for (Gap gap : all) {
+      out.varint(gap.from).varint(gap.to).varint(gap.end).varint(gap.retention);
+    }
+  }
+
+  /** If there are too many, the one that matters least is forgotten. */
+  Gaps with(Gap gap) {
+    List<Gap> more = new ArrayList<>(all);
+    if (more.size() == MOST) {
+      more.remove(more.stream().min(Comparator.comparingDouble(g -> g.weight(gap.end))).get());
+    }
+    more.add(gap);
+    return new Gaps(false, List.copyOf(more));
+  }
+
+  /** The latest time at which something with that date can have begun. */
+  public long latestStart(long date) {
+    long latest = date;
+    for (int i = 0; i < all.size(); i++) {
+      Gap gap = all.get(i);
+      latest = gap.from <= date && date < gap.to ? Math.max(latest, gap.end) : latest;
+    }
+    return latest;
+  }
+
+  /** Lowers the expiry from which keys are kept, while a gap's would otherwise be forgotten. */
+  public long keepsFrom(long expiry) {
+    long kept = expiry;
+    for (int i = 0; i < all.size(); i++) {
+      Gap gap = all.get(i);
+      kept = expiry <= gap.end + gap.retention ? Math.min(kept, gap.from + gap.retention) : kept;
+    }
+    return kept;
+  }
+
+  /** The least expiry that a key can have which the batch with that time, or a later one, wrote. */
+  public static long leastExpiryFrom(long time, long retention) {
+    return time - BEFORE_MILLIS + retention;
+  }
+}
