@@ -83,3 +83,9 @@ after an old sleep. And a retry under a fast clock comes a second late, by desig
 
 **What can still fool it:** the leader's and the peer's monotonic clocks stand still for equally long, and one of their wall clocks loses just that time too.
 That is exactly what a step of the other wall clock looks like. It breaks the assumption that monotonic clocks keep running, on two machines at once.
+
+## A time that stepped back by 10 ms
+
+A leader uses its own clock within 10 ms of the ceiling, and otherwise the ceiling. With a round trip of 20 ms it went to and fro, so one turn could read a time before the last turn's.
+A schedule that was set for `turn.now()` was then not yet due, and the next turn replaced it. `HeldTurnsTest.throughSplits` passed only by its seed: 5 of seeds 1 to 12 failed.
+A leader's time now stands still through any step back of up to 200 ms, and all 12 pass. A larger one is a wrong clock that has been outvoted, and is followed at once.

@@ -46,7 +46,8 @@ class DeferredStepTest {
                     frame.kind() == Frames.Kind.PARCEL
                         && frame.bytes()[LANE_AT] == Lane.STEPS.ordinal());
     ask(Request.retry("buy", saga));
-    assertThat(ordinary.caught()).isNotEmpty();
+    // The retry sends nothing if it comes while the step is already on its way again.
+    assertThat(cluster.time().runUntil(() -> !ordinary.caught().isEmpty(), 2000)).isTrue();
     install(1, newer);
     ask(Request.cancel("buy", saga));
     assertThat(ask(Request.inspect("buy", saga)).path("status").asString())

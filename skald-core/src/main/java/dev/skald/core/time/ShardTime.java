@@ -21,6 +21,11 @@ public final class ShardTime {
   /** Long enough to hear from every live replica. */
   private static final long ASKING_MILLIS = 300;
 
+  /**
+   * A ceiling varies with the network's delay. {@link #now} waits that out, and does not go back.
+   */
+  private static final long JITTER_MILLIS = 200;
+
   private static final long WARNING_MILLIS = 2000;
 
   /** Further than {@link #passed} lags the true time unless a slow clock holds it back. */
@@ -72,7 +77,8 @@ public final class ShardTime {
   public void readClocks() {
     passed = Math.max(passed, clock.passed());
     ShardClock.Estimate time = clock.estimate(passed);
-    now = Math.max(passed, time.now());
+    long read = Math.max(passed, time.now());
+    now = now - read <= JITTER_MILLIS ? Math.max(now, read) : read;
     offset = now - loop.millis();
     wokeAt = clock.wokeAt();
     leastOffset = Math.min(leastOffset, offset);
