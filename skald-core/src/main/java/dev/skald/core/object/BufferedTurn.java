@@ -61,7 +61,7 @@ final class BufferedTurn implements Turn<Object> {
   private final long now;
   private final boolean nowIsCertain;
   private final long offsetOfNow;
-  private final long wokeAt;
+  private final long stoodStillAt;
   private final TurnGuard guard = new TurnGuard();
 
   /** Set if the turn runs off the loop. */
@@ -98,7 +98,7 @@ final class BufferedTurn implements Turn<Object> {
     latestEpoch = context.restores.latest();
     nowIsCertain = context.time.certain();
     offsetOfNow = context.time.offset();
-    wokeAt = context.time.wokeAt();
+    stoodStillAt = context.time.stoodStillAt();
   }
 
   void readShardThrough(SideJob.LoopAccess loop) {
@@ -191,7 +191,7 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   private Instant readTime() {
-    context.time.handlerRead(offsetOfNow, wokeAt);
+    context.time.handlerRead(offsetOfNow, stoodStillAt);
     return Instant.ofEpochMilli(now);
   }
 

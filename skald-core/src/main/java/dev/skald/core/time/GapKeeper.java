@@ -23,7 +23,7 @@ public final class GapKeeper {
   private final boolean hasPeers;
 
   private Gaps gaps;
-  private long wokeAt;
+  private long stoodStillAt;
   private long passedBefore;
   private long sealedAt;
 
@@ -36,7 +36,7 @@ public final class GapKeeper {
     this.time = time;
     this.hasPeers = hasPeers;
     gaps = Gaps.load(rows);
-    wokeAt = time.wokeAt();
+    stoodStillAt = time.stoodStillAt();
     passedBefore = sealedAt = time.passed();
     if (!gaps.closed()) {
       note(committed, retention);
@@ -49,11 +49,11 @@ public final class GapKeeper {
 
   /** Call it whenever the clocks have been read. */
   public void noteAnySuspension(LongSupplier retention) {
-    if (wokeAt != time.wokeAt()) {
+    if (stoodStillAt != time.stoodStillAt()) {
       if (!time.certain()) {
         return;
       }
-      wokeAt = time.wokeAt();
+      stoodStillAt = time.stoodStillAt();
       if (!gaps.closed() || rows.weight() > 0) {
         note(passedBefore, retention.getAsLong());
       }

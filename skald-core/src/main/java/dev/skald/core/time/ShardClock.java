@@ -79,6 +79,9 @@ public final class ShardClock {
   /** When the monotonic clock was last found to have stood still, or may have. */
   private long wokeAt = UNKNOWN;
 
+  /** The same, but only if a peer showed it, so that the wall clock may have stood still too. */
+  private long stoodStillAt = UNKNOWN;
+
   /** When a peer's clock was last newly found ahead of this one, as it is after a suspension. */
   private long overtakenAt = UNKNOWN;
 
@@ -151,6 +154,7 @@ public final class ShardClock {
     peer.stamp = stamp;
     long lost = peer.commonLeap(DISPUTE_MILLIS, TOLERANCE_MILLIS);
     if (lost > 0 || stoodStill) {
+      stoodStillAt = at;
       woke(at); // A dead peer's last reading stood still too, and would outvote this one.
     }
     if (lost > 0) {
@@ -223,8 +227,8 @@ public final class ShardClock {
     return own;
   }
 
-  long wokeAt() {
-    return wokeAt;
+  long stoodStillAt() {
+    return stoodStillAt;
   }
 
   private void woke(long at) {

@@ -45,8 +45,8 @@ public final class ShardTime {
   /** The least such offset of a time that a handler has read in the open batch, or NONE. */
   private long leastOffsetRead = NONE;
 
-  private long wokeAt;
-  private long firstWokeAtRead = NONE;
+  private long stoodStillAt;
+  private long firstStoodStillAtRead = NONE;
 
   /**
    * The least offset that any work of the open batch may have counted a wait or a lifetime from.
@@ -80,7 +80,7 @@ public final class ShardTime {
     long read = Math.max(passed, time.now());
     now = now - read <= JITTER_MILLIS ? Math.max(now, read) : read;
     offset = now - loop.millis();
-    wokeAt = clock.wokeAt();
+    stoodStillAt = clock.stoodStillAt();
     leastOffset = Math.min(leastOffset, offset);
     earliest = Math.max(passed, time.earliest());
     advanceFloor();
@@ -117,14 +117,14 @@ public final class ShardTime {
   }
 
   /** When the machine was last found to have been suspended, as of the present {@link #now}. */
-  public long wokeAt() {
-    return wokeAt;
+  public long stoodStillAt() {
+    return stoodStillAt;
   }
 
-  /** A handler has read the time that had this {@link #offset} and this {@link #wokeAt}. */
-  public void handlerRead(long itsOffset, long itsWokeAt) {
+  /** A handler has read the time that had this {@link #offset} and this {@link #stoodStillAt}. */
+  public void handlerRead(long itsOffset, long itsStoodStillAt) {
     leastOffsetRead = Math.min(leastOffsetRead, itsOffset);
-    firstWokeAtRead = Math.min(firstWokeAtRead, itsWokeAt);
+    firstStoodStillAtRead = Math.min(firstStoodStillAtRead, itsStoodStillAt);
   }
 
   /**
@@ -134,9 +134,9 @@ public final class ShardTime {
    */
   public @Nullable BooleanSupplier takeCheck() {
     long read = leastOffsetRead;
-    long woke = firstWokeAtRead;
-    leastOffsetRead = firstWokeAtRead = NONE;
-    return read == NONE ? null : () -> stillFits(read) && clock.wokeAt() == woke;
+    long stoodStill = firstStoodStillAtRead;
+    leastOffsetRead = firstStoodStillAtRead = NONE;
+    return read == NONE ? null : () -> stillFits(read) && clock.stoodStillAt() == stoodStill;
   }
 
   /** The open batch holds nothing, so nothing rests on earlier times. */

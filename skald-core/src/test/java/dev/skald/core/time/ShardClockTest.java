@@ -235,7 +235,7 @@ class ShardClockTest {
       start(1);
     }
     ShardTime turns = new ShardTime(clocks[0], loops[0], 0);
-    turns.handlerRead(turns.offset(), turns.wokeAt());
+    turns.handlerRead(turns.offset(), turns.stoodStillAt());
     BooleanSupplier wasRight = turns.takeCheck();
 
     roundTrip(0, 1, 0, 0);
@@ -254,7 +254,7 @@ class ShardClockTest {
     talk(0, 1);
     ShardTime turns = new ShardTime(clocks[0], loops[0], 0);
     assertThat(turns.takeCheck()).isNull();
-    turns.handlerRead(turns.offset(), turns.wokeAt());
+    turns.handlerRead(turns.offset(), turns.stoodStillAt());
     BooleanSupplier wasRight = turns.takeCheck();
 
     for (int beat = 0; beat < 20; beat++) {
