@@ -119,4 +119,6 @@ The same gaps cover the deadlines of a short suspension, which nobody had listed
 **What went wrong.** 13 of the first 400 seeds failed their replay: a resident saga that was dated again needed a record that drops its old form.
 We also noted a gap whenever the machine had slept, though its wall clock had then gone on. The simulation skips idle time in just that way, so in seed 129 a wait began anew at each skip. Only a peer's word counts now.
 
+**Gaps hid two planted bugs,** since they also make up for an entry that is not withdrawn. Those tests now run in format 5. Once that format is no longer written, the first three rules would only keep dates true, and could go.
+
 `SuspendedStartTest`'s open case now passes, with cases for keys, a short suspension and an idle leader. `TimeInOutagesTest` gives its call a key, since a dropped turn is answered as at a change of leader.
