@@ -156,6 +156,7 @@ class SuspendedStartTest {
     assertThatASagaHasItsWholeTime(loss, 20);
   }
 
+  @Tag(NO_GAPS)
   @Test
   void orItRestartsBeforeItHearsTheOnlyPeerThatWasLeft() {
     third.crash();
