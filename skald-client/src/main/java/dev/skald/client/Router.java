@@ -67,13 +67,13 @@ final class Router {
    */
   int pick(int hash, int failures) {
     int first = preferred(hash);
-    if (failures == 0 && !detector.passedOver(first)) {
+    if (failures == 0 && !passedOver(first)) {
       return first;
     }
     int[] others =
         IntStream.range(1, size())
             .map(i -> (first + i) % size())
-            .filter(node -> !detector.passedOver(node))
+            .filter(node -> !passedOver(node))
             .toArray();
     if (others.length == 0) {
       return detector.avoided(first) ? (first + failures) % size() : first;
@@ -91,11 +91,18 @@ final class Router {
         && now - due >= 0
         && nextRefresh.compareAndSet(due, now + REFRESH_NANOS)) {
       int node = nextToAsk.getAndIncrement();
-      for (int i = 1; i < size() && detector.passedOver(Math.floorMod(node, size())); i++) {
+      for (int i = 1; i < size() && passedOver(Math.floorMod(node, size())); i++) {
         node = nextToAsk.getAndIncrement();
       }
       ask(Math.floorMod(node, size()));
     }
+  }
+
+  /**
+   * An operator's commands do no routing, and so still reach a cluster that has lost its routers.
+   */
+  private boolean passedOver(int node) {
+    return options.routeToLeaders() ? detector.passedOver(node) : detector.avoided(node);
   }
 
   private int preferred(int hash) {
