@@ -2,6 +2,7 @@ package dev.skald.dist;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.api.App;
 import dev.skald.client.ClientOptions;
 import dev.skald.client.SagaStatus;
 import dev.skald.client.SkaldClient;
@@ -26,19 +27,21 @@ public final class JavaClientCheckouts implements CheckoutClient {
   /** The service that the verifier finds. */
   public static final class Factory implements CheckoutClient.Factory {
     @Override
-    public CheckoutClient connect(Target target) {
+    public CheckoutClient connect(Target target, Names names) {
       ClientOptions options = ClientOptions.overPlainHttp(target.nodes(), target.token());
       Path authority = target.authority();
+      // A client reads only the application's names, types and placements, and calls no provider.
+      App app = Tidewell.app(URI.create("http://provider.invalid"));
       return new JavaClientCheckouts(
+          names.prefixWallets() > 0 ? Tidewell.nearCustomers(app) : app,
           authority == null ? options : options.withAuthority(authority));
     }
   }
 
   private final SkaldClient client;
 
-  private JavaClientCheckouts(ClientOptions options) {
-    // A client reads only the application's names and types, and never calls its provider.
-    client = SkaldClient.connect(Tidewell.app(URI.create("http://provider.invalid")), options);
+  private JavaClientCheckouts(App app, ClientOptions options) {
+    client = SkaldClient.connect(app, options);
   }
 
   @Override

@@ -47,6 +47,9 @@ public final class Share extends Scenario {
   @Option(names = "--seconds", description = "How long to measure (default: 30).")
   private int seconds = 30;
 
+  @Option(names = "--java-client", description = "Sends each start to its leader or its router.")
+  private boolean javaClient;
+
   /** What some nodes have used so far. */
   private record Used(long nanos, double cpuSeconds, double compilerSeconds, double writes) {}
 
@@ -71,6 +74,9 @@ public final class Share extends Scenario {
   void drive(Trial trial) {
     trial.cluster().network().addRoundTrip(ROUND_TRIP);
     Jobs.supply(trial.engine(), PEOPLE, ITEMS);
+    if (javaClient) {
+      trial.engine().useJavaClient(trial.cluster().target());
+    }
     compile(trial);
     startShares(trial);
     Pause.seconds(warmUpSeconds / 2.0);

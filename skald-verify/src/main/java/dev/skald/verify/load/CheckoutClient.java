@@ -16,14 +16,14 @@ import java.util.function.Consumer;
 public interface CheckoutClient extends AutoCloseable {
   /** Makes clients. An implementation is registered as a service. */
   interface Factory {
-    CheckoutClient connect(Target target);
+    CheckoutClient connect(Target target, Names names);
   }
 
-  static CheckoutClient connect(Target target) {
+  static CheckoutClient connect(Target target, Names names) {
     return ServiceLoader.load(Factory.class)
         .findFirst()
         .orElseThrow(() -> new IllegalStateException("No Java client is on the class path"))
-        .connect(target);
+        .connect(target, names);
   }
 
   /** Calls {@code then} once, on any thread, with what a PUT with that wait would have got. */

@@ -76,7 +76,7 @@ public final class Engine implements AutoCloseable {
 
   /** From now on, checkouts are started through the Java client. */
   public void useJavaClient(Target target) {
-    checkoutClient = CheckoutClient.connect(target);
+    checkoutClient = CheckoutClient.connect(target, names);
   }
 
   private void abandon(int node) {
