@@ -104,23 +104,31 @@ final class ClientCalls {
   private final TurnContext context;
   private final Journal journal;
   private final Turns turns;
+  private final CallKeys callKeys;
 
   ClientCalls(TurnContext context, Journal journal, Turns turns) {
     this.journal = journal;
     this.context = context;
     this.turns = turns;
+    callKeys = new CallKeys(context.rows);
+  }
+
+  /** These requests are about to be run. */
+  void expect(List<Request> requests) {
+    callKeys.expect(requests);
   }
 
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
   Response call(Address address, Request.Call request) throws Failure {
-    if (request.idempotencyKey().isEmpty() || request.offer() != null) {
-      return run(ObjectRow.load(context.rows, address), request, null);
+    CallKeys.Of keys = callKeys.take(request);
+    Key key = keys.answer();
+    if (key == null || request.offer() != null) {
+      return run(ObjectRow.load(context.rows, address, keys.object()), request, null);
     }
     if (request.isFromWebhook()) {
       // Another copy may have found no key here, and be on its way with an offer.
       throw new Failure(ResultCode.BUSY, "the cluster has just been upgraded");
     }
-    Key key = keyOf(address, request.idempotencyKey());
     RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
     RecordKey record = RecordKey.parse(request.idempotencyKey());
     if (record != null && record.handler().equals(request.handler())) {
@@ -143,7 +151,7 @@ final class ClientCalls {
           ? earlier.response()
           : new FirstAnswers(context).ofCall(handler, earlier.response(), earlier.migrations());
     }
-    ObjectRow object = ObjectRow.load(context.rows, address);
+    ObjectRow object = ObjectRow.load(context.rows, address, keys.object());
     Response response = runOrRefuse(object, request, body);
     Head entry = object.journal;
     long migrations = context.catalog.keptResults().migrationsHash();

@@ -19,7 +19,6 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.wire.Input;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -112,6 +111,7 @@ public final class ObjectEngine {
   public void tick(boolean inboxCongested) {
     events.tick(inboxCongested);
     stepKeys.tick();
+    clients.expect(List.of()); // An idle shard must not keep calls that it has refused.
     schedules.tick();
   }
 
@@ -172,13 +172,7 @@ public final class ObjectEngine {
 
   /** These requests are about to be run. */
   public void readAhead(List<Request> requests) {
-    List<Address> called = new ArrayList<>();
-    for (Request request : requests) {
-      if (request instanceof Request.Call call) {
-        called.add(call.address());
-      }
-    }
-    ObjectRow.readAhead(context.rows, called);
+    clients.expect(requests);
   }
 
   public boolean anyScheduleDue() {

@@ -50,7 +50,10 @@ final class ObjectRow implements Row {
   }
 
   static ObjectRow load(Rows rows, Address address) {
-    Key key = keyOf(address);
+    return load(rows, address, keyOf(address));
+  }
+
+  static ObjectRow load(Rows rows, Address address, Key key) {
     ObjectRow stored = rows.get(key, in -> new ObjectRow(address, key).restore(in));
     return stored != null ? stored : new ObjectRow(address, key);
   }
@@ -61,7 +64,7 @@ final class ObjectRow implements Row {
     }
   }
 
-  private static Key keyOf(Address address) {
+  static Key keyOf(Address address) {
     return Key.of(Table.OBJECT.key(address));
   }
 

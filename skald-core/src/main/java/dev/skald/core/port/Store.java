@@ -116,6 +116,11 @@ public interface Store {
   }
 
   /**
+   * Says that these rows of {@link #APPENDED_TABLE} are about to be asked for, and likely absent.
+   */
+  default void expectAbsent(byte[][] keys) {}
+
+  /**
    * Whether recent reads have had to wait for the disk, so that {@link #prefetch} is worthwhile.
    */
   default boolean cold() {

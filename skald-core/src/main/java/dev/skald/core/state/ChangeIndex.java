@@ -196,6 +196,15 @@ final class ChangeIndex {
     return slot == 0 ? null : change(slot);
   }
 
+  /** Reads the slots of the keys with these hash codes, so that the misses overlap. */
+  long warm(int[] keys) {
+    long sum = 0;
+    for (int hash : keys) {
+      sum += slots[hash & (slots.length - 1)] + hashes[hash & (slots.length - 1)];
+    }
+    return sum;
+  }
+
   boolean hasRow(Key key) {
     return isRow(slots[probe(key.hashCode(), key.bytes(), 0, key.bytes().length)]);
   }

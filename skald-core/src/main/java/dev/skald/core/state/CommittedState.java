@@ -232,6 +232,22 @@ public final class CommittedState {
         (index, value) -> ahead.keep(stored.get(index), value));
   }
 
+  /** What it returns means nothing, as for {@link Rows#warmObjects}. */
+  long expectAbsent(List<Key> keys) {
+    byte[][] bytes = new byte[keys.size()][];
+    int[] hashes = new int[keys.size()];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = keys.get(i).bytes();
+      hashes[i] = keys.get(i).hashCode();
+    }
+    store.expectAbsent(bytes);
+    long sum = active.warmAppended(hashes);
+    for (int i = 0; i < checkpointing.size(); i++) {
+      sum += checkpointing.get(i).warmAppended(hashes);
+    }
+    return sum;
+  }
+
   /** Offers the keys of a range, within one table, that {@code hidden} does not claim. */
   void collect(FirstKeys keys, Predicate<Key> hidden) {
 

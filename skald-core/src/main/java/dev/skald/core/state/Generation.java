@@ -68,6 +68,10 @@ final class Generation {
     return change != null ? change : changes.find(key);
   }
 
+  long warmAppended(int[] hashes) {
+    return appended.index().warm(hashes);
+  }
+
   /** It lacks the appended rows. */
   ChangeIndex index() {
     return changes.index();

@@ -246,6 +246,14 @@ public final class Rows {
   }
 
   /**
+   * Makes it quicker to learn that these appended rows don't exist, by overlapping the cache misses
+   * of their look-ups.
+   */
+  public void expectAbsent(List<Key> keys) {
+    warmed = committed.expectAbsent(keys);
+  }
+
+  /**
    * Draws cached objects' rows into the processor's cache, given the hash codes of their keys. What
    * it returns means nothing, but the reads are optimized away unless that is kept.
    */

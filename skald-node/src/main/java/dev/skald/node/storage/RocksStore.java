@@ -44,6 +44,10 @@ final class RocksStore implements Store {
   /** Checkpoints that met damage. They end when the contents are replaced. */
   private final List<Runnable> parked = new ArrayList<>();
 
+  /** Java has no prefetch, and the compiler would drop a read whose value went nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
+
   private volatile Position reported;
   private volatile @Nullable String trouble;
 
@@ -91,6 +95,12 @@ final class RocksStore implements Store {
   @Override
   public void getEach(List<byte[]> keys, ValueVisitor visitor) {
     reads.getEach(keys, visitor);
+  }
+
+  @Override
+  public void expectAbsent(byte[][] keys) {
+    Database open = live.current();
+    warmed = open == null ? 0 : open.warmFilters(keys);
   }
 
   @Override

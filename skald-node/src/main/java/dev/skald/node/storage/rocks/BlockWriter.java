@@ -40,7 +40,6 @@ final class BlockWriter {
     block.varint(keyLength).raw(bytes, keyAt, keyLength);
     block.varint(valueLength).raw(bytes, valueAt, valueLength);
     entries.i64(hash).i32(number);
-    hashes.i64(hash);
   }
 
   private void writeBlock() throws RocksDBException {
@@ -52,7 +51,9 @@ final class BlockWriter {
   void end() throws RocksDBException {
     writeBlock();
     IndexRun run = new IndexRun(firstBlock, number, entries.size() / IndexRun.ENTRY_BYTES);
-    new RunWriter(run).write(entries, 0, run.pages(), indexFile);
+    RunWriter index = new RunWriter(run);
+    index.write(entries, 0, run.pages(), indexFile);
+    index.addHashesTo(hashes);
   }
 
   List<Path> files() {

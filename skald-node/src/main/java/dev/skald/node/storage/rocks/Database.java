@@ -253,6 +253,19 @@ public final class Database implements AutoCloseable {
     return absent;
   }
 
+  /** Reads what {@link #rulesOut} will for these keys of windows, so that the misses overlap. */
+  public long warmFilters(byte[][] keys) {
+    long[] hashes = new long[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      hashes[i] = KeyFilter.hash(keys[i]);
+    }
+    long sum = 0;
+    for (ExpiryWindow window : windows) {
+      sum += window.filter().warm(hashes);
+    }
+    return sum;
+  }
+
   public byte @Nullable [] get(byte[] key) throws RocksDBException {
     if (key[0] == OWN_TABLE || key[0] == Store.JOURNAL_TABLE) {
       return key[0] == OWN_TABLE ? null : journal.get(key);

@@ -2,6 +2,7 @@ package dev.skald.node.storage.rocks;
 
 import static dev.skald.node.storage.rocks.FilterMemory.PAGE_BYTES;
 import static dev.skald.node.storage.rocks.FilterMemory.PAGE_WORDS;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.model.wire.Bytes;
 import java.io.DataInput;
@@ -67,6 +68,18 @@ final class KeyFilter {
     // The pages may have gone to another filter while they were read.
     VarHandle.acquireFence();
     return complete == asked;
+  }
+
+  /** Any thread may call it. What it returns means nothing. */
+  long warm(long[] hashes) {
+    long sum = 0;
+    for (LongBuffer[] stage : requireNonNullElse(complete, NO_STAGES)) {
+      for (long hash : hashes) {
+        long word = word(stage, hash);
+        sum += stage[(int) (word / PAGE_WORDS)].get((int) (word % PAGE_WORDS));
+      }
+    }
+    return sum;
   }
 
   /** Must come before the row can be read. */

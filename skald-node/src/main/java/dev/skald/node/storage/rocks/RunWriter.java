@@ -11,6 +11,7 @@ import org.rocksdb.RocksDBException;
 final class RunWriter {
   private final IndexRun run;
   private byte[] byPage = Bytes.EMPTY;
+  private int written;
 
   RunWriter(IndexRun run) {
     this.run = run;
@@ -33,7 +34,18 @@ final class RunWriter {
         file.put(run.pageKey(page), byPage, from, starts[page - first + 1] - from);
       }
     }
-    return starts[end - first] / ENTRY_BYTES;
+    written = starts[end - first];
+    return written / ENTRY_BYTES;
+  }
+
+  /**
+   * Adds the hashes that were last written. In this order they go through a filter in one sweep.
+   */
+  void addHashesTo(Output hashes) {
+    hashes.reserve(written / ENTRY_BYTES * Long.BYTES);
+    for (int at = 0; at < written; at += ENTRY_BYTES) {
+      hashes.i64(Bytes.getLong(byPage, at));
+    }
   }
 
   /** Copies each page's entries together, in their order, and gives where each page starts. */

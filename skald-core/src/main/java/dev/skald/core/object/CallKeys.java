@@ -1,0 +1,63 @@
+package dev.skald.core.object;
+
+import dev.skald.core.request.Request;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Rows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the keys of the next few calls' rows, and has those rows read together. */
+final class CallKeys {
+  /** {@code answer} is null if the call has no idempotency key. */
+  record Of(Request.Call call, Key object, @Nullable Key answer) {
+    private Of(Request.Call call) {
+      this(
+          call,
+          ObjectRow.keyOf(call.address()),
+          call.idempotencyKey().isEmpty()
+              ? null
+              : ClientCalls.keyOf(call.address(), call.idempotencyKey()));
+    }
+  }
+
+  private final Rows rows;
+  private final ArrayDeque<Of> expected = new ArrayDeque<>();
+
+  CallKeys(Rows rows) {
+    this.rows = rows;
+  }
+
+  /** These requests are about to be run. */
+  void expect(List<Request> requests) {
+    expected.clear();
+    List<Key> objects = new ArrayList<>(requests.size());
+    List<Key> answers = new ArrayList<>(requests.size());
+    for (int i = 0; i < requests.size(); i++) {
+      if (requests.get(i) instanceof Request.Call call) {
+        Of keys = new Of(call);
+        expected.add(keys);
+        objects.add(keys.object);
+        if (keys.answer != null) {
+          answers.add(keys.answer);
+        }
+      }
+    }
+    if (objects.size() > 1) {
+      rows.readAhead(objects);
+      rows.expectAbsent(answers);
+    }
+  }
+
+  /** Calls that were expected before this one are taken to have been put off or refused. */
+  @SuppressWarnings("ReferenceEquality")
+  Of take(Request.Call call) {
+    for (Of next; (next = expected.poll()) != null; ) {
+      if (next.call == call) {
+        return next;
+      }
+    }
+    return new Of(call);
+  }
+}
