@@ -1,5 +1,7 @@
 package dev.skald.node.storage.rocks;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +43,7 @@ public final class BlockUpkeep implements AutoCloseable {
     List<KeyBlocks> present = database.windows().stream().map(ExpiryWindow::blocks).toList();
     for (KeyBlocks blocks : List.copyOf(merges.keySet())) {
       if (!present.contains(blocks)) {
-        merges.remove(blocks).close();
+        requireNonNull(merges.remove(blocks)).close();
       }
     }
     boolean worked = false;
@@ -73,7 +75,8 @@ public final class BlockUpkeep implements AutoCloseable {
     }
     if (merge.step()) {
       Ingestion.run(database, Map.of(family, merge.files()), settings);
-      merges.remove(blocks).close();
+      merges.remove(blocks);
+      merge.close();
       joinSmallFiles(family);
     }
     return true;

@@ -54,7 +54,7 @@ record IndexRun(int firstBlock, int lastBlock, long keys) {
   }
 
   static int pageOf(long hash, int pages) {
-    return (int) ((hash >>> Integer.SIZE) * pages >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * pages) >>> Integer.SIZE);
   }
 
   byte[] filterKey(int page) {
