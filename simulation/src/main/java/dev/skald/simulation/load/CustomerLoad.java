@@ -7,6 +7,7 @@ import dev.skald.tidewell.Customer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,10 +25,16 @@ public final class CustomerLoad implements Load {
     String lastKey = "";
     long events;
     long reminders;
+    long batches;
 
     Sender(String customer, boolean pipelined) {
       this.customer = customer;
       this.pipelined = pipelined;
+    }
+
+    /** Such a sender takes a new name for each batch, so its repeats have new keys. */
+    boolean isKafkaSink() {
+      return !pipelined && customer.hashCode() % 2 == 0;
     }
 
     String friend() {
@@ -114,7 +121,7 @@ public final class CustomerLoad implements Load {
       return;
     }
     sender.sending = true;
-    List<Request> batch = List.copyOf(sender.waiting);
+    List<Request> batch = sender.isKafkaSink() ? asRecords(sender) : List.copyOf(sender.waiting);
     client.once(
         batch,
         responses -> {
@@ -127,6 +134,17 @@ public final class CustomerLoad implements Load {
                 sendWaiting(sender);
               });
         });
+  }
+
+  private List<Request> asRecords(Sender sink) {
+    String name = HexFormat.of().toHexDigits(++sink.batches);
+    List<Request> calls = new ArrayList<>();
+    for (long seq = sink.events - sink.waiting.size() + 1; seq <= sink.events; seq++) {
+      String key = "kafka:events:0:" + seq + ":0:track:" + name + "::call";
+      calls.add(
+          client.call("customer", sink.customer, new Customer.Track(seq, sink.friend()), key));
+    }
+    return calls;
   }
 
   private void requireNoneEarly(Customer customer) {

@@ -105,12 +105,14 @@ final class ClientCalls {
   private final Journal journal;
   private final Turns turns;
   private final CallKeys callKeys;
+  private final KeyedRecords records;
 
   ClientCalls(TurnContext context, Journal journal, Turns turns) {
     this.journal = journal;
     this.context = context;
     this.turns = turns;
     callKeys = new CallKeys(context.rows);
+    records = new KeyedRecords(context);
   }
 
   /** These requests are about to be run. */
@@ -122,17 +124,17 @@ final class ClientCalls {
   Response call(Address address, Request.Call request) throws Failure {
     CallKeys.Of keys = callKeys.take(request);
     Key key = keys.answer();
+    RecordKey record = RecordKey.parse(request.idempotencyKey());
     if (key == null || request.offer() != null) {
-      return run(ObjectRow.load(context.rows, address, keys.object()), request, null);
+      return run(ObjectRow.load(context.rows, address, keys.object()), request, null, record);
     }
     if (request.isFromWebhook()) {
       // Another copy may have found no key here, and be on its way with an offer.
       throw new Failure(ResultCode.BUSY, "the cluster has just been upgraded");
     }
     RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
-    RecordKey record = RecordKey.parse(request.idempotencyKey());
     if (record != null && record.handler().equals(request.handler())) {
-      KeyedRecords.Earlier first = KeyedRecords.repeatedBy(context, address, record);
+      KeyedRecords.Earlier first = records.repeatedBy(address, record);
       if (first != null) {
         if (record.owns(first.key()) || record.refuse() || first.key().refuse()) {
           return outcomeOf(first, request);
@@ -152,16 +154,15 @@ final class ClientCalls {
           : new FirstAnswers(context).ofCall(handler, earlier.response(), earlier.migrations());
     }
     ObjectRow object = ObjectRow.load(context.rows, address, keys.object());
-    Response response = runOrRefuse(object, request, body);
+    Response response = runOrRefuse(object, request, body, record);
     Head entry = object.journal;
     long migrations = context.catalog.keptResults().migrationsHash();
     boolean lookalike = request.idempotencyKey().startsWith(Offer.CALLER);
     Remembered answer =
         new Remembered(context.expiry(), body.digest(), response, entry, migrations, lookalike);
-    if (record == null) {
-      context.rows.append(key, answer);
-    } else {
-      context.rows.put(key, answer); // KeyedRecords scans for these.
+    context.rows.append(key, answer);
+    if (record != null) {
+      records.add(address, record, answer.expiresAt());
     }
     return response;
   }
@@ -182,13 +183,14 @@ final class ClientCalls {
       return true;
     }
     RecordKey record = RecordKey.parse(key);
-    return record != null && KeyedRecords.isRepeat(context, object, record);
+    return record != null && records.isRepeat(object, record);
   }
 
-  private Response runOrRefuse(ObjectRow object, Request.Call request, RequestBody body)
+  private Response runOrRefuse(
+      ObjectRow object, Request.Call request, RequestBody body, @Nullable RecordKey record)
       throws Failure {
     try {
-      return run(object, request, body);
+      return run(object, request, body, record);
     } catch (Failure failure) {
       ResultCode code = failure.code();
       if (request.refuseInvalid() && (code == ResultCode.INVALID || code == ResultCode.TOO_LARGE)) {
@@ -228,7 +230,8 @@ final class ClientCalls {
   }
 
   static void remember(TurnContext context, Key key, RequestDigest digest, Response response) {
-    context.rows.put(key, new Remembered(context.expiry(), digest, response, Head.NONE, 0, false));
+    context.rows.append(
+        key, new Remembered(context.expiry(), digest, response, Head.NONE, 0, false));
   }
 
   private static @Nullable Remembered recall(TurnContext context, Key key) {
@@ -236,8 +239,15 @@ final class ClientCalls {
     return remembered == null || context.keyHasExpired(remembered.expiresAt()) ? null : remembered;
   }
 
-  /** {@code keyed} is null unless the call has an idempotency key. */
-  private Response run(ObjectRow object, Request.Call request, @Nullable RequestBody keyed)
+  /**
+   * {@code keyed} is null unless the call has an idempotency key, and {@code record} unless that is
+   * a sink's.
+   */
+  private Response run(
+      ObjectRow object,
+      Request.Call request,
+      @Nullable RequestBody keyed,
+      @Nullable RecordKey record)
       throws Failure {
     Address address = object.address;
     ObjectModel model = ObjectEngine.model(context, address.type());
@@ -252,7 +262,6 @@ final class ClientCalls {
           ResultCode.OUT_OF_ORDER,
           "the call that this one follows has not been handled; send that first");
     }
-    RecordKey record = RecordKey.parse(request.idempotencyKey());
     if (record != null && record.refuse()) {
       return Response.problem(ResultCode.REFUSED, "the sink could not read it when it first came");
     }

@@ -1,12 +1,8 @@
 package dev.skald.core.object;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.state.Key;
-import dev.skald.core.state.KeyPage;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import java.util.ArrayList;
@@ -21,16 +17,27 @@ import org.jspecify.annotations.Nullable;
  * lists that one.
  */
 final class KeyedRecords {
-  private static final int PAGE = 16;
-
   record Earlier(RecordKey key, Response answer) {}
 
-  private KeyedRecords() {}
+  private final TurnContext context;
+  private final RecordCalls stored;
+
+  KeyedRecords(TurnContext context) {
+    this.context = context;
+    stored = new RecordCalls(context);
+  }
+
+  /** Notes a call whose answer has just been stored. */
+  void add(Address object, RecordKey call, long expiresAt) {
+    stored.add(object, call, expiresAt);
+  }
 
   /** Gives null if the call is new, and fails if only an operator can tell. */
-  static @Nullable Earlier repeatedBy(TurnContext context, Address object, RecordKey call)
-      throws Failure {
-    List<Earlier> all = callsOf(context, object, call.record());
+  @Nullable Earlier repeatedBy(Address object, RecordKey call) throws Failure {
+    List<Earlier> all = callsOf(object, call.record());
+    if (all.isEmpty()) {
+      return null;
+    }
     Optional<Earlier> repeated = match(all, call);
     if (repeated.isPresent()) {
       return repeated.get();
@@ -54,8 +61,8 @@ final class KeyedRecords {
     return null;
   }
 
-  static boolean isRepeat(TurnContext context, Address object, RecordKey call) {
-    return match(callsOf(context, object, call.record()), call).isPresent();
+  boolean isRepeat(Address object, RecordKey call) {
+    return match(callsOf(object, call.record()), call).isPresent();
   }
 
   private static Optional<Earlier> match(List<Earlier> all, RecordKey call) {
@@ -72,21 +79,14 @@ final class KeyedRecords {
                     .findFirst());
   }
 
-  private static List<Earlier> callsOf(TurnContext context, Address object, String record) {
-    Key prefix = ClientCalls.keyOf(object, record);
-    int at = prefix.bytes().length;
+  private List<Earlier> callsOf(Address object, String record) {
     List<Earlier> calls = new ArrayList<>();
-    for (Key from = prefix; from != null; ) {
-      KeyPage page = context.rows.pageOnce(from, prefix.endOfPrefix(), PAGE);
-      for (Key row : page.keys()) {
-        String text = record + new String(row.bytes(), at, row.bytes().length - at, UTF_8);
-        RecordKey key = RecordKey.parse(text);
-        Response answer = ClientCalls.answerUnder(context, object, text);
-        if (key != null && answer != null) {
-          calls.add(new Earlier(key, answer));
-        }
+    for (String text : stored.keysOf(object, record)) {
+      RecordKey key = RecordKey.parse(text);
+      Response answer = ClientCalls.answerUnder(context, object, text);
+      if (key != null && answer != null) {
+        calls.add(new Earlier(key, answer));
       }
-      from = page.next();
     }
     return calls;
   }

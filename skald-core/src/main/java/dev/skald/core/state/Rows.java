@@ -293,8 +293,8 @@ public final class Rows {
 
   /**
    * Puts a row of {@link Table#CLIENT_KEY} that only {@link #get} need find, and no scan. Replicas
-   * store such rows in blocks, at a fraction of the cost. Its key may be appended again once the
-   * row has expired, but never put or deleted.
+   * store such rows in blocks, at a fraction of the cost. Its key may be appended again, with an
+   * expiry that is no sooner, but never put or deleted.
    */
   public void append(Key key, Row row) {
     if (key.table() != Store.APPENDED_TABLE) {

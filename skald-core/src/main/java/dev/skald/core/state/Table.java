@@ -13,7 +13,7 @@ public enum Table {
   JOURNAL(Store.JOURNAL_TABLE),
   /**
    * The answer to a client's call, by object and idempotency key. Also the answer to an operator's
-   * command. All expire. Since format 6 most are {@linkplain Rows#append appended}.
+   * command. All expire. Since format 6 calls' are {@linkplain Rows#append appended}.
    */
   CLIENT_KEY(Store.APPENDED_TABLE),
   /** A saga's progress or, until it expires, its outcome. */

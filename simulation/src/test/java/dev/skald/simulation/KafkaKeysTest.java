@@ -1,0 +1,98 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
+import dev.skald.simulation.check.FinalState;
+import dev.skald.simulation.load.Client;
+import dev.skald.simulation.load.Provider;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.tidewell.Customer;
+import dev.skald.tidewell.Tidewell;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A renamed sink's repeat has a new key, and must find the first call by its record alone. */
+class KafkaKeysTest {
+  private static final long RETENTION_MILLIS = 200_000;
+
+  private final Cluster cluster =
+      new Cluster(
+          Tidewell.app(Provider.ADDRESS),
+          new Layout(3, 1, 1, new Settings(Duration.ofMillis(RETENTION_MILLIS), 1 << 20, 64)),
+          1,
+          null);
+  private final Client client = new Client(cluster);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void aRecordOfFormatFiveIsStillKnown(int otherKeys) {
+    restartOn(Format.V6 - 1);
+    for (int i = 0; i < otherKeys; i++) {
+      client.askOk(Request.call("customer", "c", "track", Json.write(Map.of("seq", 1)), "a" + i));
+    }
+    track(1, 'a');
+    restartOn(Format.V6);
+
+    track(2, 'a');
+    track(1, 'b');
+    track(2, 'b');
+
+    assertThat(events()).isEqualTo(otherKeys + 2);
+  }
+
+  @Test
+  void aRecordIsKnownBehindOtherHandlersCallsUntilItExpires() {
+    restartOn(Format.V6);
+    track(1, 'a');
+    cluster.time().runFor(RETENTION_MILLIS / 2);
+    remind(1, 'b');
+    track(1, 'c');
+    FinalState.awaitCheckpoints(cluster);
+    restartOn(Format.V6);
+    track(1, 'd');
+    assertThat(events()).isEqualTo(1);
+
+    cluster.time().runFor(RETENTION_MILLIS / 2);
+    track(1, 'e');
+    track(1, 'f');
+    remind(1, 'c');
+    cluster.time().runFor(5000);
+
+    assertThat(events()).isEqualTo(2);
+    assertThat(client.state("customer", "c", Customer.class).remindersFired()).isEqualTo(1);
+  }
+
+  private void restartOn(int format) {
+    cluster.nodes().forEach(node -> node.knowFormat(format));
+    cluster.nodes().forEach(Node::crash);
+    cluster.nodes().forEach(Node::start);
+    cluster.time().runFor(15_000);
+    assertThat(cluster.node(0).writesNewestFormat()).isEqualTo(format == Format.newest());
+  }
+
+  private void track(int offset, char sink) {
+    send(offset, sink, "track", Map.of("seq", 1));
+  }
+
+  private void remind(int offset, char sink) {
+    send(offset, sink, "remind", Map.of("id", "r", "at", 0));
+  }
+
+  private void send(int offset, char sink, String handler, Map<String, ?> body) {
+    String key = "kafka:t:0:%d:5:%s:%s::call".formatted(offset, handler, (sink + "").repeat(16));
+    client.askOk(Request.call("customer", "c", handler, Json.write(body), key));
+  }
+
+  private long events() {
+    return client.state("customer", "c", Customer.class).events();
+  }
+}
