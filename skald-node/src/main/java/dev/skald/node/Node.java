@@ -20,7 +20,7 @@ import dev.skald.node.loop.Sockets;
 import dev.skald.node.loop.Watchdog;
 import dev.skald.node.monitor.Metrics;
 import dev.skald.node.monitor.Tracing;
-import dev.skald.node.outbound.HttpCaller;
+import dev.skald.node.outbound.Callers;
 import dev.skald.node.peer.FrameSink;
 import dev.skald.node.peer.PeerQueries;
 import dev.skald.node.peer.Transport;
@@ -148,16 +148,16 @@ final class Node {
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
     Transport transport = new Transport(config, clusterMap, peerTls, reactors, new Frames());
-    int callsEach = Math.ceilDiv(config.outboundConnections(), config.loops());
-    long answersEach = config.memory().answers() / config.loops();
+    Callers callers =
+        new Callers(
+            reactors,
+            config.loops(),
+            config.outboundConnections(),
+            config.memory().answers(),
+            config.data());
     List<NodeLoop> loops =
         reactors.stream()
-            .map(
-                r ->
-                    new NodeLoop(
-                        r,
-                        transport.port(r.index()),
-                        new HttpCaller(r, callsEach, answersEach, config.data())))
+            .map(r -> new NodeLoop(r, transport.port(r.index()), callers.of(r.index())))
             .toList();
     host =
         new Host(

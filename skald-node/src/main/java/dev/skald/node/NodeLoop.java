@@ -12,7 +12,7 @@ import dev.skald.node.loop.CoreWaits;
 import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.outbound.Blocking;
-import dev.skald.node.outbound.HttpCaller;
+import dev.skald.node.outbound.Callers;
 import dev.skald.node.peer.LoopTransport;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -33,10 +33,10 @@ final class NodeLoop implements Loop {
   private final CoreUse coreUse = new CoreUse();
   private final Reactor reactor;
   private final LoopTransport port;
-  private final HttpCaller caller;
+  private final Callers.Sender caller;
   private @Nullable Worker worker;
 
-  NodeLoop(Reactor reactor, LoopTransport port, HttpCaller caller) {
+  NodeLoop(Reactor reactor, LoopTransport port, Callers.Sender caller) {
     this.reactor = reactor;
     this.port = port;
     this.caller = caller;

@@ -1,6 +1,7 @@
 package dev.skald.node.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,21 @@ public interface Headers {
       }
     }
     return false;
+  }
+
+  static Headers of(Http2Headers decoded) {
+    return new Headers() {
+      @Override
+      public @Nullable String first(AsciiString name) {
+        CharSequence value = decoded.get(name.toLowerCase());
+        return value == null ? null : value.toString();
+      }
+
+      @Override
+      public List<String> all(AsciiString name) {
+        return decoded.getAll(name.toLowerCase()).stream().map(CharSequence::toString).toList();
+      }
+    };
   }
 
   static Headers of(HttpHeaders decoded) {

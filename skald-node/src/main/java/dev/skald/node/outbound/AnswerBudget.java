@@ -1,7 +1,6 @@
 package dev.skald.node.outbound;
 
 import static dev.skald.node.outbound.ResponseReader.MAX_RESPONSE;
-import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -9,13 +8,13 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +38,9 @@ final class AnswerBudget {
   private boolean roundDue;
   private long held;
 
+  /** Large answers that wait for another loop to take them. */
+  private final AtomicLong onTheirWay = new AtomicLong();
+
   AnswerBudget(long limit, SpillFile file, ScheduledExecutorService loop) {
     this.limit = limit;
     this.file = file;
@@ -47,6 +49,11 @@ final class AnswerBudget {
 
   Meter newMeter() {
     return new Meter();
+  }
+
+  /** For an HTTP/2 stream. That never waits for a turn, since it would stop its connection. */
+  Share newShare() {
+    return new Share();
   }
 
   private void enqueue(int bytes, Runnable work) {
@@ -62,7 +69,8 @@ final class AnswerBudget {
   }
 
   private void runRound() {
-    for (int left = BYTES_A_ROUND; left > 0 && !turns.isEmpty(); ) {
+    int left = onTheirWay.get() < limit ? BYTES_A_ROUND : 0;
+    while (left > 0 && !turns.isEmpty()) {
       Turn turn = turns.remove();
       left -= turn.bytes;
       turn.work.run();
@@ -73,13 +81,83 @@ final class AnswerBudget {
     }
   }
 
-  /**
-   * Goes just before the handler that gathers a connection's or a stream's answers. The parts that
-   * it spills reach that handler empty.
-   */
-  final class Meter extends ChannelDuplexHandler {
+  /** Takes a whole body, and what to run, on any thread, once the loop that asked has it. */
+  interface Taker {
+    void take(byte[] body, Runnable taken);
+  }
+
+  /** What one answer at a time holds. */
+  final class Share {
     private int inMemory;
     private SpillFile.@Nullable Tail tail;
+
+    /** Counts the bytes, or consumes them if they spill. */
+    void add(ByteBuf bytes) throws IOException {
+      if (inMemory + (tail == null ? 0 : tail.size()) + bytes.readableBytes() > MAX_RESPONSE) {
+        throw new TooLongFrameException();
+      }
+      if (tail == null && (inMemory < SMALL_BYTES || held + onTheirWay.get() < limit)) {
+        inMemory += bytes.readableBytes();
+        held += bytes.readableBytes();
+        return;
+      }
+      if (tail == null) {
+        tail = file.newTail();
+      }
+      tail.append(bytes);
+    }
+
+    /** Ends an answer that has all arrived. If it has spilled, its whole body is given later. */
+    void end(byte[] start, Taker taker, Consumer<IOException> onFailure) {
+      SpillFile.Tail rest = tail;
+      if (rest == null) {
+        release();
+        handOver(start, taker);
+        return;
+      }
+      int charged = inMemory;
+      tail = null;
+      inMemory = 0;
+      // It ends its round, so that its action can read it before the next is loaded.
+      enqueue(
+          BYTES_A_ROUND,
+          () -> {
+            held -= charged;
+            try (rest) {
+              handOver(rest.readAfter(start), taker);
+            } catch (IOException cause) {
+              onFailure.accept(cause);
+            }
+          });
+    }
+
+    /** Ends any other answer. */
+    void release() {
+      held -= inMemory;
+      inMemory = 0;
+      if (tail != null) {
+        tail.close();
+        tail = null;
+      }
+    }
+  }
+
+  private void handOver(byte[] body, Taker taker) {
+    int bytes = body.length;
+    if (bytes <= SMALL_BYTES) {
+      taker.take(body, () -> {});
+    } else {
+      onTheirWay.addAndGet(bytes);
+      taker.take(body, () -> onTheirWay.addAndGet(-bytes));
+    }
+  }
+
+  /**
+   * Goes just before the handler that gathers an HTTP/1.1 connection's answers. The parts that it
+   * spills reach that handler empty.
+   */
+  final class Meter extends ChannelDuplexHandler {
+    final Share share = new Share();
     private boolean failed;
     private boolean paused;
 
@@ -87,9 +165,10 @@ final class AnswerBudget {
     public void channelRead(ChannelHandlerContext context, Object message) {
       try {
         if (!failed && message instanceof HttpContent part && part.content().isReadable()) {
-          add(part.content());
-          if (tail != null) {
-            awaitTurn(context.channel());
+          share.add(part.content());
+          if (share.tail != null && !paused) {
+            setPaused(context.channel(), true);
+            enqueue(BYTES_A_READ, () -> setPaused(context.channel(), false));
           }
         }
       } catch (IOException | TooLongFrameException cause) {
@@ -100,29 +179,6 @@ final class AnswerBudget {
         ReferenceCountUtil.release(message);
       } else {
         context.fireChannelRead(message);
-      }
-    }
-
-    private void add(ByteBuf bytes) throws IOException {
-      if (tail == null && (inMemory < SMALL_BYTES || held < limit)) {
-        inMemory += bytes.readableBytes();
-        held += bytes.readableBytes();
-        return;
-      }
-      if (tail == null) {
-        tail = file.newTail();
-      }
-      if (inMemory + tail.size() + bytes.readableBytes() > MAX_RESPONSE) {
-        throw new TooLongFrameException();
-      }
-      tail.append(bytes);
-    }
-
-    /** An unread HTTP/2 stream would stop its connection, which limits its own reads anyway. */
-    private void awaitTurn(Channel channel) {
-      if (!paused && !(channel instanceof Http2StreamChannel)) {
-        setPaused(channel, true);
-        enqueue(BYTES_A_READ, () -> setPaused(channel, false));
       }
     }
 
@@ -139,42 +195,9 @@ final class AnswerBudget {
       }
     }
 
-    boolean hasSpilled() {
-      return tail != null;
-    }
-
-    /** Ends an answer that {@link #hasSpilled}, and later gives its whole body. */
-    void load(byte[] start, Consumer<byte[]> onBody, Consumer<IOException> onFailure) {
-      SpillFile.Tail rest = requireNonNull(tail);
-      int charged = inMemory;
-      tail = null;
-      inMemory = 0;
-      // It ends its round, so that its action can read it before the next is loaded.
-      enqueue(
-          BYTES_A_ROUND,
-          () -> {
-            held -= charged;
-            try (rest) {
-              onBody.accept(rest.readAfter(start));
-            } catch (IOException cause) {
-              onFailure.accept(cause);
-            }
-          });
-    }
-
-    /** Ends any other answer. */
-    void release() {
-      held -= inMemory;
-      inMemory = 0;
-      if (tail != null) {
-        tail.close();
-        tail = null;
-      }
-    }
-
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-      release();
+      share.release();
     }
   }
 }

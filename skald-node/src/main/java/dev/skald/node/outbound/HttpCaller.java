@@ -19,7 +19,7 @@ import java.util.concurrent.CompletionStage;
  * One loop's HTTP client. A service gets to process each request at most once. One that it can't
  * have processed fails with {@link dev.skald.core.port.NotSentException}.
  */
-public final class HttpCaller {
+final class HttpCaller {
   private static final int IDLE_SECONDS = 30;
   private static final long MOST_SPILLED_BYTES = 4L << 30;
 
@@ -51,7 +51,7 @@ public final class HttpCaller {
    * @param answerBytes see {@link AnswerBudget}
    * @param folder where answers go that don't fit in that
    */
-  public HttpCaller(Reactor loop, int maxConnections, long answerBytes, Path folder) {
+  HttpCaller(Reactor loop, int maxConnections, long answerBytes, Path folder) {
     this(loop, maxConnections, answerBytes, folder, InetAddress::getAllByName, System.getenv());
   }
 
@@ -77,22 +77,29 @@ public final class HttpCaller {
     return send(service, request, timeoutMillis, Long.MAX_VALUE);
   }
 
+  CompletionStage<Http.Response> send(
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
+    return send(service, request, timeoutMillis, sendBy, loop);
+  }
+
   /**
-   * Safe in the application's code, which may be abandoned: it only adds a task to the loop.
+   * Safe in the application's code, which may be abandoned: it only adds a task to a loop.
    *
    * @param sendBy the last moment at which it may leave, in milliseconds of {@link System#nanoTime}
+   * @param asker the loop on which the stage completes
    */
-  public CompletionStage<Http.Response> send(
-      Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
+  CompletionStage<Http.Response> send(
+      Service<?> service, Http.Request request, long timeoutMillis, long sendBy, Reactor asker) {
     try {
-      OutboundRequest outbound = new OutboundRequest(request, sendBy);
+      OutboundRequest outbound =
+          new OutboundRequest(request, sendBy, asker.equals(loop) ? Runnable::run : asker);
       if (!LoopThread.callerIsAbandoned()) {
         loop.execute(() -> start(service, outbound, timeoutMillis));
       }
       return outbound.outcome;
     } catch (RuntimeException e) {
       CompletableFuture<Http.Response> failed = new CompletableFuture<>();
-      loop.execute(() -> failed.completeExceptionally(OutboundRequest.notSent(e)));
+      asker.execute(() -> failed.completeExceptionally(OutboundRequest.notSent(e)));
       return failed;
     }
   }
@@ -109,7 +116,7 @@ public final class HttpCaller {
     }
     pool.add(request);
     request.timer = timeOuts.after(timeoutMillis, () -> pool.timeOut(request, timeoutMillis));
-    loop.atEndOfRound(pool::serveOne);
+    pool.serveOneSoon();
   }
 
   private Pool newPool(Service<?> service, Origin origin) {

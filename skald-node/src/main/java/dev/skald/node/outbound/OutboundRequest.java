@@ -8,25 +8,30 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request, from when it is asked for until it has an outcome. */
 final class OutboundRequest {
   final Origin origin;
+  final RequestMessage message;
+  final long sendBy;
   final CompletableFuture<Http.Response> outcome = new CompletableFuture<>();
   TimeOuts.@Nullable TimeOut timer;
 
-  private final RequestMessage message;
-  private final long sendBy;
+  /** Completes the outcome on the loop that asked. All else happens on the loop that sends it. */
+  private final Executor asker;
 
-  /** The connection or stream on which the service may have got it. Without one, it can't have. */
-  private @Nullable Channel carrier;
+  /** Ends the connection or stream on which the service may have it. Without one, it can't have. */
+  private @Nullable Runnable abort;
 
   private boolean turnedAway;
+  private boolean ended;
 
   /** Throws IllegalArgumentException for anything that could be read as another request. */
-  OutboundRequest(Http.Request request, long sendBy) {
+  OutboundRequest(Http.Request request, long sendBy, Executor asker) {
     this.sendBy = sendBy;
+    this.asker = asker;
     origin = Origin.of(request.uri());
     message = new RequestMessage(request);
   }
@@ -40,25 +45,21 @@ final class OutboundRequest {
     return HttpCaller.millis() > sendBy;
   }
 
-  ChannelFuture writeHttp1(Channel connection, Pool pool) {
-    return write(
-        connection, message.forHttp1(connection.alloc(), pool.authority, pool.forwarder()));
-  }
-
-  ChannelFuture writeHttp2(Channel stream, Pool pool) {
-    return write(stream, message.forHttp2(pool.authority));
-  }
-
   /** From now on it may have reached the service. */
-  private ChannelFuture write(Channel channel, Object encoded) {
-    carrier = channel;
-    ChannelFuture written = channel.writeAndFlush(encoded);
+  void leavesOn(Runnable abortCarrier) {
+    abort = abortCarrier;
+  }
+
+  ChannelFuture writeHttp1(Channel connection, Pool pool) {
+    Object encoded = message.forHttp1(connection.alloc(), pool.authority, pool.forwarder());
+    leavesOn(connection::close);
+    ChannelFuture written = connection.writeAndFlush(encoded);
     if (written.isSuccess()) {
       return written;
     }
     return written.addListener(
         done -> {
-          if (!done.isSuccess() && channel.equals(carrier)) {
+          if (!done.isSuccess()) {
             fail(done.cause());
           }
         });
@@ -69,8 +70,8 @@ final class OutboundRequest {
    * when it ends a connection, so the request is written again at no cost to its call.
    */
   void unprocessed(Pool pool, String how) {
-    carrier = null;
-    if (turnedAway || outcome.isDone()) {
+    abort = null;
+    if (turnedAway || ended) {
       fail(new IOException(origin + " " + how));
     } else {
       turnedAway = true;
@@ -78,25 +79,44 @@ final class OutboundRequest {
     }
   }
 
-  void succeed(WholeResponse response) {
-    stopTimer();
-    outcome.complete(CompressedResponse.ifDeclared(response));
+  /** Takes an answer that has all arrived, though its body may go on in the share's file. */
+  void answer(WholeResponse start, AnswerBudget.Share share) {
+    stopTimer(); // It would close a connection that may by then carry another request.
+    share.end(
+        start.body(),
+        (body, taken) -> {
+          Http.Response response =
+              CompressedResponse.ifDeclared(
+                  new WholeResponse(start.status(), start.headers(), body, start.keepAlive()));
+          ended = true;
+          asker.execute(
+              () -> {
+                outcome.complete(response);
+                taken.run();
+              });
+        },
+        this::fail);
   }
 
   void fail(Throwable cause) {
     stopTimer();
-    if (carrier == null) {
-      outcome.completeExceptionally(notSent(cause));
-    } else if (outcome.completeExceptionally(cause)) {
-      carrier.close();
+    if (ended) {
+      return;
     }
+    ended = true;
+    Runnable carrier = abort;
+    Throwable failure = carrier == null ? notSent(cause) : cause;
+    if (carrier != null) {
+      carrier.run();
+    }
+    asker.execute(() -> outcome.completeExceptionally(failure));
   }
 
   static NotSentException notSent(Throwable cause) {
     return new NotSentException("the request was not sent: " + Failure.describe(cause), cause);
   }
 
-  void stopTimer() {
+  private void stopTimer() {
     if (timer != null) {
       timer.cancel();
     }

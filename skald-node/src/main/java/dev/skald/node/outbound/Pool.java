@@ -135,6 +135,15 @@ final class Pool {
             || HttpCaller.millis() - connection.heardAt < reusableMillis);
   }
 
+  /** A request on HTTP/1.1 takes a write of its own, for which the round's work must not wait. */
+  void serveOneSoon() {
+    if (protocol == Protocol.HTTP_2) {
+      serveOne();
+    } else {
+      caller.loop.atEndOfRound(this::serveOne);
+    }
+  }
+
   void serve() {
     while (serveOne()) {}
   }

@@ -1,6 +1,7 @@
 package dev.skald.node.outbound;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static io.netty.handler.codec.http.HttpHeaderValidationUtil.isConnectionHeader;
+import static io.netty.handler.codec.http.HttpHeaderValidationUtil.isTeNotTrailers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.Http;
@@ -10,14 +11,12 @@ import dev.skald.model.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.HttpScheme;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.AsciiString;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -95,22 +94,28 @@ final class RequestMessage {
         : buffers.ioBuffer(head.length + body.length).writeBytes(head).writeBytes(body);
   }
 
-  FullHttpRequest forHttp2(String authority) {
-    HttpHeaders all = new DefaultHttpHeaders().add(HttpHeaderNames.HOST, authority);
+  /** Leaves out the headers that concern an HTTP/1.1 connection, which HTTP/2 forbids. */
+  Http2Headers forHttp2(boolean tls, String authority) {
+    Http2Headers all =
+        new DefaultHttp2Headers(false)
+            .method(method.asciiName())
+            .scheme((tls ? HttpScheme.HTTPS : HttpScheme.HTTP).name())
+            .authority(authority)
+            .path(target);
     for (Header header : headers) {
-      String value = header.value;
-      all.add(header.name, isAscii(value) ? value : new String(value.getBytes(UTF_8), ISO_8859_1));
+      AsciiString name = AsciiString.of(header.name).toLowerCase();
+      if (!isConnectionHeader(name, true) && !isTeNotTrailers(name, header.value)) {
+        all.add(name, new AsciiString(header.value.getBytes(UTF_8), false));
+      }
     }
     if (hasLength) {
       all.addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     }
-    return new DefaultFullHttpRequest(
-        HttpVersion.HTTP_1_1,
-        method,
-        target,
-        Unpooled.wrappedBuffer(body),
-        all,
-        EmptyHttpHeaders.INSTANCE);
+    return all;
+  }
+
+  ByteBuf body() {
+    return Unpooled.wrappedBuffer(body);
   }
 
   private void addChecked(String name, String value) {

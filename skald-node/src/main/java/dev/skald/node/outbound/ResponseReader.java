@@ -6,15 +6,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each request on an HTTP/1.1 connection, or the one on an HTTP/2 stream, its answer. */
+/** Gives each request on an HTTP/1.1 connection its answer. */
 final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse> {
   static final int MAX_RESPONSE = 4 << 20;
   static final int MAX_HEAD = 32 << 10;
@@ -38,11 +38,6 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
     asked = request;
   }
 
-  /** No answer will come, and nothing that happens here concerns the request any more. */
-  void forget() {
-    asked = null;
-  }
-
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
     OutboundRequest request = asked;
@@ -50,7 +45,7 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
       context.close(); // Nothing was asked.
     } else if (response.decoderResult().isFailure()) {
       exceptionCaught(context, response.decoderResult().cause());
-    } else if (lacksItsBody(request, response) || mayBeCutShort(context.channel())) {
+    } else if (mayBeCutShort(context.channel())) {
       exceptionCaught(context, new IOException(origin + " sent only part of an answer"));
     } else if (response.status().code() >= 200) {
       take(WholeResponse.of(response));
@@ -65,34 +60,8 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
       return;
     }
     asked = null;
-    if (meter.hasSpilled()) {
-      succeedOnceLoaded(request, response);
-    } else {
-      meter.release();
-      request.succeed(response);
-    }
+    request.answer(response, meter.share);
     onAnswer.accept(response);
-  }
-
-  private void succeedOnceLoaded(OutboundRequest request, WholeResponse start) {
-    request.stopTimer(); // It would close a connection that may by then carry another request.
-    meter.load(
-        start.body(),
-        body ->
-            request.succeed(
-                new WholeResponse(start.status(), start.headers(), body, start.keepAlive())),
-        request::fail);
-  }
-
-  /** On HTTP/2, Netty checks a length only against a body that is not empty. */
-  private static boolean lacksItsBody(OutboundRequest request, FullHttpResponse response) {
-    int status = response.status().code();
-    return !request.isHead()
-        && status >= 200
-        && status != 204
-        && status != 304
-        && !response.content().isReadable()
-        && !response.headers().get(HttpHeaderNames.CONTENT_LENGTH, "0").matches("0+");
   }
 
   /**
@@ -114,14 +83,19 @@ final class ResponseReader extends SimpleChannelInboundHandler<FullHttpResponse>
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (asked != null) {
-      String what =
-          cause instanceof TooLongFrameException
-              ? " sent an answer of over " + MAX_RESPONSE + " bytes, or with too long a head"
-              : " sent a broken answer";
-      asked.fail(cause instanceof IOException ? cause : new IOException(origin + what, cause));
+      asked.fail(brokenAnswer(origin, cause));
       asked = null;
     }
     context.close();
+  }
+
+  static Throwable brokenAnswer(Origin origin, Throwable cause) {
+    String what =
+        cause instanceof TooLongFrameException
+                || cause instanceof Http2Exception.HeaderListSizeException
+            ? " sent an answer of over " + MAX_RESPONSE + " bytes, or with too long a head"
+            : " sent a broken answer";
+    return cause instanceof IOException ? cause : new IOException(origin + what, cause);
   }
 
   /** Limits the bytes that come. The answer to a HEAD, or a 304, only names a length. */

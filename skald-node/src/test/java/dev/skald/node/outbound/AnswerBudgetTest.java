@@ -41,6 +41,8 @@ class AnswerBudgetTest {
   private final AnswerBudget budget;
   private final List<Answer> whole = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
+  private final List<Runnable> untaken = new ArrayList<>();
+  private boolean takesAtOnce = true;
   private int begun;
 
   AnswerBudgetTest(@TempDir Path folder) {
@@ -90,6 +92,21 @@ class AnswerBudgetTest {
   }
 
   @Test
+  void answersThatAnotherLoopHasYetToTakeStayWithinTheBudget() {
+    takesAtOnce = false;
+    List<Answer> answers = begin(10);
+    deliver(answers, PARTS);
+    answers.forEach(Answer::end);
+    answers.forEach(each -> passAMillisecond());
+    assertThat(whole).hasSize(Math.ceilDiv(MEMORY, PARTS * PART));
+
+    takesAtOnce = true;
+    untaken.forEach(Runnable::run);
+    answers.forEach(each -> passAMillisecond());
+    assertThat(whole).isEqualTo(answers);
+  }
+
+  @Test
   void aRoundReadsOnlyAFewOfTheAnswersThatSpill() {
     List<Answer> answers = begin(64);
     deliver(answers, 1);
@@ -114,7 +131,7 @@ class AnswerBudgetTest {
     deliver(last, MEMORY / PART);
 
     assertThat(failures).isEmpty();
-    assertThat(last.getFirst().meter.hasSpilled()).isFalse();
+    assertThat(last.getFirst().start.readableBytes()).isEqualTo(last.getFirst().to - last.getFirst().from);
   }
 
   @Test
@@ -206,12 +223,16 @@ class AnswerBudgetTest {
     }
 
     void end() {
-      if (meter.hasSpilled()) {
-        meter.load(ByteBufUtil.getBytes(start), this::check, failures::add);
-      } else {
-        meter.release();
-        check(ByteBufUtil.getBytes(start));
-      }
+      meter.share.end(
+          ByteBufUtil.getBytes(start),
+          (body, taken) -> {
+            check(body);
+            untaken.add(taken);
+            if (takesAtOnce) {
+              untaken.removeLast().run();
+            }
+          },
+          failures::add);
     }
 
     private void check(byte[] body) {
