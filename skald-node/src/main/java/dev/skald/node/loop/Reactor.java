@@ -111,6 +111,11 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     pacer = new RoundPacer();
   }
 
+  /** From 0 to 1, if it {@linkplain #paceRounds paces its rounds}. Any thread may ask. */
+  public double busy() {
+    return pacer == null ? 0 : pacer.busy();
+  }
+
   public int index() {
     return index;
   }

@@ -26,13 +26,19 @@ final class RoundPacer {
   private long beganAt;
   private long sampledAt;
   private long sampledCpu;
+  private volatile double busy;
+
+  /** The share of its time that the thread has lately been running. Any thread may ask. */
+  double busy() {
+    return busy;
+  }
 
   /** Returns when the next round may begin. */
   void awaitRound() {
     long now = System.nanoTime();
     if (now - sampledAt >= SAMPLE_NANOS) {
       long cpu = threads.getCurrentThreadCpuTime();
-      double busy = Math.clamp((cpu - sampledCpu) / (double) (now - sampledAt), 0, 1);
+      busy = Math.clamp((cpu - sampledCpu) / (double) (now - sampledAt), 0, 1);
       spacingNanos = (long) (busy * LONGEST_NANOS);
       sampledAt = now;
       sampledCpu = cpu;

@@ -6,22 +6,31 @@ import dev.skald.node.loop.Reactor;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Chooses the loop that makes each of a node's outside calls. A loop with shards makes its own
- * while it has few open. Otherwise a loop without shards does, since every saga waits for the
- * former. See journal/calls-from-client-loops.md.
+ * Chooses the loop that makes each of a node's outside calls. Every saga waits for the loops with
+ * shards, so one that has many calls open passes them to a client loop that has time to spare. It
+ * keeps those on HTTP/1.1, which would fill that loop. See journal/calls-from-client-loops.md.
  */
 public final class Callers {
-  /** Below this, a call would lose more by waking another thread twice. */
+  /** With fewer open, a call would lose more by waking another thread twice. */
   static final int FEW = 32;
 
-  private final List<Reactor> loops;
-  private final int shardLoops;
-  private final int few;
+  /** A client loop that is busier than this would delay calls, as in a flood of requests. */
+  private static final double BUSIEST = 0.75;
+
+  /** Client loops get one in so many of the node's connections. */
+  private static final int CONNECTION_PARTS = 16;
+
+  /** The services whose latest connection was on HTTP/2. */
+  private final Set<String> multiplexing = ConcurrentHashMap.newKeySet();
+
   private final List<HttpCaller> callers = new ArrayList<>();
+  private final int shardLoops;
 
   /**
    * @param shardLoops how many of the first {@code loops} hold shards
@@ -29,42 +38,52 @@ public final class Callers {
    */
   public Callers(
       List<Reactor> loops, int shardLoops, int connections, long answerBytes, Path folder) {
-    this.loops = loops;
     this.shardLoops = shardLoops;
-    int helpers = loops.size() - shardLoops;
-    int equalPart = Math.ceilDiv(connections, loops.size());
-    int own = helpers == 0 ? equalPart : Math.ceilDiv(equalPart, 4);
-    few = Math.min(FEW, own);
+    int clientLoops = loops.size() - shardLoops;
+    int forClientLoops = clientLoops == 0 ? 0 : connections / CONNECTION_PARTS;
     for (Reactor loop : loops) {
-      int most = callers.size() < shardLoops ? own : (connections - own * shardLoops) / helpers;
-      callers.add(new HttpCaller(loop, Math.max(1, most), answerBytes / loops.size(), folder));
+      int most =
+          callers.size() < shardLoops
+              ? Math.ceilDiv(connections - forClientLoops, shardLoops)
+              : Math.ceilDiv(forClientLoops, clientLoops);
+      HttpCaller caller = new HttpCaller(loop, most, answerBytes / loops.size(), folder);
+      caller.noteMultiplexingIn(multiplexing);
+      callers.add(caller);
     }
   }
 
   public Sender of(int loop) {
-    return new Sender(loop);
+    int clientLoops = callers.size() - shardLoops;
+    return new Sender(
+        callers.get(loop), callers.get(clientLoops == 0 ? loop : shardLoops + loop % clientLoops));
   }
 
   /** Sends the requests of one loop. Any thread may use it. */
   public final class Sender {
-    private final int index;
+    private final HttpCaller own;
+    private final HttpCaller other;
     private final AtomicInteger open = new AtomicInteger();
-    private final AtomicInteger turn = new AtomicInteger();
 
-    private Sender(int index) {
-      this.index = index;
+    private Sender(HttpCaller own, HttpCaller other) {
+      this.own = own;
+      this.other = other;
     }
 
-    /** As {@link HttpCaller#send}. The stage completes on this loop. */
+    /**
+     * Safe in the application's code, which may be abandoned. The stage completes on this loop.
+     *
+     * @param sendBy the last moment at which it may leave, by {@link System#nanoTime} in
+     *     milliseconds
+     */
     public CompletionStage<Http.Response> send(
         Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
-      int helpers = loops.size() - shardLoops;
-      int maker =
-          open.incrementAndGet() <= few || helpers == 0
-              ? index
-              : shardLoops + Math.floorMod(turn.incrementAndGet() / FEW, helpers);
+      boolean passes =
+          open.incrementAndGet() > FEW
+              && multiplexing.contains(service.name())
+              && other.loop.busy() < BUSIEST
+              && !other.isShortOfConnections();
       CompletionStage<Http.Response> answer =
-          callers.get(maker).send(service, request, timeoutMillis, sendBy, loops.get(index));
+          (passes ? other : own).send(service, request, timeoutMillis, sendBy, own.loop);
       var unused = answer.whenComplete((response, failure) -> open.decrementAndGet());
       return answer;
     }

@@ -10,8 +10,10 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
@@ -44,6 +46,8 @@ final class HttpCaller {
   private final Map<String, Integer> poolsByService = new HashMap<>();
   private long seconds;
   private boolean serving;
+  private Set<String> multiplexing = new HashSet<>();
+  private volatile boolean shortOfConnections;
 
   /**
    * Requests that would need more than {@code maxConnections} wait for their turn.
@@ -137,6 +141,24 @@ final class HttpCaller {
                 origin.tls() ? TlsContexts.of(service.tls()) : List.of()));
   }
 
+  /** Has it keep the names of the services that speak HTTP/2 in this set. */
+  void noteMultiplexingIn(Set<String> services) {
+    multiplexing = services;
+  }
+
+  void opened(ServiceConnection connection) {
+    if (connection instanceof Http2Connection) {
+      multiplexing.add(connection.pool.service);
+    } else {
+      multiplexing.remove(connection.pool.service);
+    }
+  }
+
+  /** Whether it has lately had all the connections that it may. Any thread may ask. */
+  boolean isShortOfConnections() {
+    return shortOfConnections;
+  }
+
   /** The monotonic clock. */
   static long millis() {
     return Math.floorDiv(System.nanoTime(), 1_000_000);
@@ -163,6 +185,7 @@ final class HttpCaller {
     if (connections() < maxConnections || pool.connections() == 0) {
       return true;
     }
+    shortOfConnections = true;
     // A quarter more is shared among the services, and each one's part among its hosts.
     int hosts = poolsByService.getOrDefault(pool.service, 1);
     return pool.connections() < maxConnections / 4 / Math.max(1, poolsByService.size()) / hosts;
@@ -178,6 +201,7 @@ final class HttpCaller {
 
   private void sweep() {
     seconds++;
+    shortOfConnections = false;
     int idleSeconds = connections() < maxConnections ? IDLE_SECONDS : 1;
     pools.values().removeIf(pool -> pool.closeIdle(idleSeconds));
     poolsByService.clear();

@@ -55,6 +55,7 @@ final class Pool {
   private @Nullable Route route;
   private Protocol protocol;
   private int dialing;
+  private long dialedAt;
   private int preferredAddress;
 
   /** Which of the route's TLS settings last made a connection. */
@@ -165,12 +166,13 @@ final class Pool {
       }
       free.removeLast().closeIfUnused();
     }
-    // One connection may turn out to carry them all.
-    int useful = multiplexes() ? 1 : waiting.size();
+    // One connection may turn out to carry them all, unless it has died with the others.
+    int useful = !multiplexes() ? waiting.size() : dialedAt < trustedFrom ? dialing + 1 : 1;
     if (route == null || dialing >= useful || !caller.mayConnect(this)) {
       return false;
     }
     dialing++;
+    dialedAt = HttpCaller.millis();
     dial(route, preferredAddress, route.addresses.size(), preferredTls);
     return true;
   }
@@ -220,6 +222,7 @@ final class Pool {
       protocol = connection instanceof Http2Connection ? Protocol.HTTP_2 : Protocol.HTTP_1;
     }
     open.add(connection);
+    caller.opened(connection);
     connection
         .channel
         .closeFuture()

@@ -131,7 +131,8 @@ class AnswerBudgetTest {
     deliver(last, MEMORY / PART);
 
     assertThat(failures).isEmpty();
-    assertThat(last.getFirst().start.readableBytes()).isEqualTo(last.getFirst().to - last.getFirst().from);
+    assertThat(last.getFirst().start.readableBytes())
+        .isEqualTo(last.getFirst().to - last.getFirst().from);
   }
 
   @Test

@@ -60,6 +60,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -248,6 +249,27 @@ class SecureCallsTest {
     assertEchoes(uri, 1);
   }
 
+  @Test
+  void norIsOneAwaitedThatDiedAsItWasBeingOpened() throws Exception {
+    URI uri =
+        serve(
+            "http",
+            channel -> {
+              switch (connections.size()) {
+                case 1 -> speakHttp1(channel);
+                case 3 -> channel.pipeline().addFirst(new BlackHole());
+                default -> speakHttp2(channel, 1);
+              }
+            });
+    assertEchoes(uri, 1);
+    assertEchoes(uri, 1);
+    var lost = caller.send(service, Http.get(uri.resolve("/silent")), 1000).toCompletableFuture();
+    var behind = post(uri);
+
+    assertThatThrownBy(lost::get).hasRootCauseInstanceOf(TimeoutException.class);
+    assertThat(behind.get().status()).isEqualTo(200);
+  }
+
   private static final class BlackHole extends SimpleChannelInboundHandler<Object> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, Object lost) {}
@@ -364,6 +386,73 @@ class SecureCallsTest {
     asked.get().handle((answer, failure) -> 0).toCompletableFuture().get();
 
     assertThat(paths.contains("/late")).isEqualTo(cameInTime.get());
+  }
+
+  @Test
+  void norDoesOneThatAnotherLoopIsToSend() throws Exception {
+    URI uri = serveHttp2(1000);
+    try (TestLoops two = new TestLoops(2).start()) {
+      Callers.Sender sender = withManyOpen(two, uri);
+      sender.send(service, Http.post(uri, 1), 60_000, Long.MAX_VALUE).toCompletableFuture().get();
+      long sendBy = HttpCaller.millis() + 100;
+      CompletableFuture<Void> asked = new CompletableFuture<>();
+      two.all
+          .getLast()
+          .execute(
+              () -> {
+                asked.join();
+                while (HttpCaller.millis() <= sendBy) {
+                  LockSupport.parkNanos(10_000_000);
+                }
+              });
+      var late = sender.send(service, Http.post(uri.resolve("/late"), 1), 60_000, sendBy);
+      asked.complete(null);
+
+      assertThatThrownBy(late.toCompletableFuture()::get)
+          .hasCauseInstanceOf(NotSentException.class);
+      assertThat(paths).doesNotContain("/late");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/echo", "/large", "/short", "/silent"})
+  void aCallThatAClientLoopMakesEndsOnTheLoopThatAsked(String path) throws Exception {
+    URI uri = serveHttp2(1000);
+    try (TestLoops two = new TestLoops(2).start()) {
+      Callers.Sender sender = withManyOpen(two, uri);
+      Http.Request request = Http.post(uri.resolve(path), 1);
+      long timeout = path.equals("/silent") ? 500 : 60_000;
+      Callable<CompletionStage<String>> ask =
+          () ->
+              sender
+                  .send(service, request, timeout, Long.MAX_VALUE)
+                  .handle((answer, failure) -> two.first().inEventLoop() + " " + (failure == null));
+
+      assertThat(two.first().submit(ask).get().toCompletableFuture().get())
+          .isEqualTo("true " + (path.equals("/echo") || path.equals("/large")));
+      assertThat(connections).as("one for each loop").hasSize(2);
+    }
+  }
+
+  /** The first loop's sender, once it has enough calls open to pass the next ones on. */
+  private Callers.Sender withManyOpen(TestLoops two, URI uri) {
+    Callers.Sender sender = new Callers(two.all, 1, 100, 2 << 20, spills).of(0);
+    for (int i = 0; i < Callers.FEW; i++) {
+      var unused =
+          sender.send(service, Http.post(uri.resolve("/silent"), i), 60_000, Long.MAX_VALUE);
+    }
+    TestLoops.eventually(() -> assertThat(paths).hasSize(Callers.FEW));
+    assertThat(connections).hasSize(1);
+    return sender;
+  }
+
+  @Test
+  void http2LeavesOutTheHeadersThatItForbids() throws Exception {
+    Http.Request request =
+        Http.post(serveHttp2(10), 7).header("Connection", "keep-alive").header("TE", "gzip");
+
+    assertThat(caller.send(service, request, 60_000).toCompletableFuture().get().status())
+        .isEqualTo(200);
   }
 
   @Test
