@@ -1,5 +1,6 @@
 """Real Skald processes, made and operated with the `skald` command."""
 import http.client
+import itertools
 import json
 import os
 import shutil
@@ -135,7 +136,7 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, folder, size, settings, bugs, routers=0):
+    def __init__(self, folder, size, settings, bugs, routers=0, replicas=3, regions=()):
         self.folder, self.dir, self.began = folder, folder / "cluster", mono()
         self.events = open(folder / "events.jsonl", "w", buffering=1)
         self.network, self.nodes = Network(self.note), []
@@ -143,6 +144,12 @@ class Cluster:
         threading.Thread(target=self.watch_clock, daemon=True).start()
         options = [word for key, value in settings.items() for word in ("--set", f"{key}={value}")]
         options += ["--routers", ",".join(host(size + n + 1) for n in range(routers))] if routers else []
+        options += ["--replicas", str(replicas)] if replicas != 3 else []
+        self.regions = dict(enumerate(regions, 1))
+        options += ["--zones", ",".join(regions), "--home", "a,b"] if regions else []
+        for (a, here), (b, there) in itertools.combinations(self.regions.items(), 2):
+            if here != there:
+                self.network.stretch(a, b, 0.07 if "c" in (here, there) else 0.005)
         if self.skald("init", "--hosts", ",".join(host(n + 1) for n in range(size)), "--tls-by-proxy", "--port", str(BASE_PORT),
                       "--main", "lab.Lab", "--classpath", CLASSES, "--memory", "768MiB", *options,
                       "--app", f"service=http://{ROUTER}:{BASE_PORT}", "--app", f"bugs={bugs}").wait():
@@ -208,6 +215,10 @@ class Cluster:
 
     def ask(self, path):
         return next(filter(None, (node.get(path) for node in self.nodes)), None)
+
+    def leading_regions(self):
+        """Where the shards are led, as the directory has last heard."""
+        return {node["zone"] for node in (self.ask("/v1/admin/nodes") or {}).get("nodes", []) if node["leads"]}
 
     def steady(self):
         return all(node.get("/health/steady") for node in self.nodes if not node.leaving)

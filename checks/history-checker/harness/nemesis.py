@@ -1,4 +1,4 @@
-"""Faults and operators' commands. Only the documents' assumptions are kept: one bad disk and one wrong clock."""
+"""Faults and operators' commands. Only the documents' assumptions are kept: one bad disk, or two with five copies, and one wrong clock."""
 import copy
 import itertools
 import math
@@ -152,6 +152,42 @@ class Nemesis:
 
     def old_disk(self):
         self.empty_disk("old_disk")
+
+    def two_disks(self, name="two_empty_disks", old=False):
+        """For five copies: two nodes die together, and both return with bad disks."""
+        if not until(self.cluster.steady, 25):
+            return
+        with self.victims(name, 2) as nodes:
+            for node in nodes:
+                node.process.kill()
+                node.leaving = True  # Its exit is expected.
+            for node in nodes:
+                node.stop()
+                node.leaving = False
+                node.replace_disk(old=old and (node.folder / "old").exists())
+            self.wait()
+            for node in nodes:
+                node.start()
+
+    def two_old_disks(self):
+        self.two_disks("two_old_disks", old=True)
+
+    def death_beside_restart(self):
+        with self.victims("death_beside_restart", 2) as nodes:
+            for node in nodes[1:]:
+                node.stop(signal.SIGTERM)
+                node.start()
+            for node in nodes[:1]:
+                node.stop()
+                self.wait()
+                node.start()
+
+    def death_beside_stall(self):
+        with self.victims("death_beside_stall", 2) as nodes, self.frozen(nodes[1:]):
+            for node in nodes[:1]:
+                node.stop()
+                self.wait()
+                node.start()
 
     def part(self, name, change, running=False, also=0):
         """Spoils part of one disk, once the last bad disk is steady. `also` other nodes crash with it."""
@@ -411,6 +447,29 @@ class Nemesis:
         one = self.shuffled()[0]
         self.during("narrow", one, lambda: self.network.narrow(one))
 
+    def home_cut_off(self):
+        """Region a is cut off, and b takes over. A survivor restarts meanwhile, which stops its shards until it is back."""
+        home = [n for n, region in self.cluster.regions.items() if region == "a"]
+        rest = [n for n in self.cluster.regions if n not in home]
+        with self.fault("home_cut_off", what=home):
+            heal = self.network.cut([link for pair in itertools.product(home, rest) for link in (pair, pair[::-1])])
+            time.sleep(6)
+            self.expect_leaders_in("b")
+        survivor = self.cluster.nodes[self.random.choice(rest) - 1]
+        with survivor.busy, self.fault("survivor_restarts", nodes=[survivor.name]):
+            survivor.stop()
+            survivor.start()
+            if not until(lambda: survivor.get("/health"), 60):
+                self.cluster.note("trouble", what=f"{survivor.name} waits for the region that is cut off")
+            time.sleep(4)
+        with self.fault("home_returns"):
+            heal()
+            self.expect_leaders_in("a")
+
+    def expect_leaders_in(self, region):
+        if not until(lambda: self.cluster.leading_regions() == {region}, 90, 1):
+            self.cluster.note("trouble", what=f"shards are led in {self.cluster.leading_regions()}, not in {region}")
+
     # An operator, who repeats a command that fails, since faults go on meanwhile.
 
     def command(self, *words, tries=6):
@@ -461,6 +520,24 @@ class Nemesis:
             time.sleep(3)  # Clients go on asking it, which must not give them stale answers.
             with node.busy:
                 self.cluster.retire(node)
+
+    def switch_home(self):
+        for order in ("b,a", "a,b"):
+            with self.fault("switch_home", what=order):
+                self.command("home", order)
+                self.expect_leaders_in(order[0])
+
+    def five_copies(self, copies=5):
+        """Returns once the first shard has changed, so that the next step meets the rest."""
+        self.command("replicas", str(copies), tries=30)
+        until(lambda: (nodes := self.cluster.ask("/v1/admin/nodes")) and nodes["resizing"] < nodes["shards"], 120)
+
+    def three_copies(self):
+        self.five_copies(3)
+
+    def resized(self):
+        if not until(lambda: (self.cluster.ask("/v1/admin/nodes") or {}).get("resizing") == 0, 240):
+            self.cluster.note("trouble", what="some shards never get their number of copies")
 
     def lead_nothing(self):
         node = self.random.choice(self.cluster.nodes)

@@ -28,6 +28,8 @@ class Plan:
     one_fault_at_a_time: bool = False  # Then the promise of a new leader within 2 s is checked.
     must_break: tuple = ()
     routers: int = 0
+    replicas: int = 3
+    regions: str = ""  # Each node's zone. Leaders are at home in a, or else b, which is 5 ms away. c is 70 ms from both.
 
 
 def lasts(seconds):
@@ -54,7 +56,15 @@ ROUTERS_NETWORK = [fault for fault in NETWORK if fault != "pair"] + ["from_some"
 PARTS = ["lost_store", "lost_store_running", "lost_store_all_crash", "lost_stores", "lost_log", "lost_log_all_crash", "lost_map_and_store",
          "old_stores", "old_log", "damaged_store", "folder_away", "empty_disk", "old_disk"]
 LIGHT = ["pause", "isolate", "pair", "mute", "kill"]
+TWO_FAULTS = ["two_disks", "two_old_disks", "death_beside_restart", "death_beside_stall", "kill_two", "pause_two"]
 SCENARIOS = {
+    "fivesingle5": Plan(5, [lambda nemesis: nemesis.one_at_a_time(TWO_FAULTS)], {"loops": 1}, 100, 100, one_fault_at_a_time=True, replicas=5),
+    "fivechaos7": Plan(7, [lasts(100), loop(TWO_FAULTS + ["stay_dead", "stay_dead"], (2, 6)), loop(NETWORK + WIDE_NETWORK, (3, 8)),
+                           loop(["quick_split", "drain", "wrong_clock"], (2, 5))], MOVING | {"shardsPerNode": 0}, 80, 60, replicas=5),
+    "fiveregions5": Plan(5, [lambda nemesis: nemesis.one_at_a_time(["switch_home", "home_cut_off"])], {"loops": 1}, 20, 10,
+                         one_fault_at_a_time=True, replicas=5, regions="ababc"),
+    "fiveresize5": Plan(5, [script("five_copies", "deploy", "resized", "three_copies", "kill", "resized"), loop(["kill", "pause"], (25, 35)),
+                            loop(["quick_split"], (15, 25))], MOVING, 80, 60),
     "power4": Plan(4, [lasts(140), loop(["power_cut", "power_cut_one", "lost_store", "power_cut_one", "lost_log", "stay_dead"], (7, 13)), loop(["drain", "quick_split"], (1, 4))],
                    MOVING | {"retainedLog": "1MiB"}, 80, 60),
     "power3": Plan(3, [lasts(140), loop(["power_cut", "power_cut", "power_cut_one", "lost_store", "power_cut", "lost_log"], (7, 13)), loop(["quick_split"], (5, 12))],

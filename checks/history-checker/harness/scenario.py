@@ -162,7 +162,7 @@ def torment(cluster, nemesis, plan):
 
 def main(name, folder, seed):
     plan = SCENARIOS[name]
-    cluster = Cluster(folder, plan.nodes, plan.settings | {"retention": f"{plan.retention}s"}, plan.bugs, plan.routers)
+    cluster = Cluster(folder, plan.nodes, plan.settings | {"retention": f"{plan.retention}s"}, plan.bugs, plan.routers, plan.replicas, plan.regions)
     os.environ["TOKEN"] = cluster.token
     subprocess.Popen([sys.executable, HERE / "service.py", folder, ROUTER, str(BASE_PORT)])
     if not until(lambda: cluster.steady() and cluster.settled(), PATIENCE):

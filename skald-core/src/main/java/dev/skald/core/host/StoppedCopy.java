@@ -277,7 +277,8 @@ public final class StoppedCopy {
           }
         });
     ShardSpec shard = Placement.get(new Rows(state), asItBegan(id));
-    ShardSpec saved = Placement.in(state) instanceof Placement placed ? placed.spec() : shard;
+    Placement placed = Placement.in(state); // The upper half of a split starts with its parent's.
+    ShardSpec saved = placed == null ? shard : placed.spec();
     if (!Migration.isDue(state)) {
       audit.add(id, new Rows(state));
       if (holders < saved.quorum()) {

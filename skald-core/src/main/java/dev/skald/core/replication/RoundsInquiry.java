@@ -134,8 +134,9 @@ final class RoundsInquiry implements Inquiry {
   }
 
   private List<Integer> lostAmong(List<Integer> some) {
-    return some.stream()
-        .filter(peer -> round.reports.get(peer) instanceof Report report && !report.sound())
+    return round.reports.entrySet().stream()
+        .filter(each -> some.contains(each.getKey()) && !each.getValue().sound())
+        .map(Map.Entry::getKey)
         .toList();
   }
 
