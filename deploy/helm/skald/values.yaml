@@ -10,6 +10,8 @@ mainClass: ""
 # It must be the one that skald init, restore or add-node was given. A node whose zone is "" may run in any.
 nodes: {}
 zoneLabel: topology.kubernetes.io/zone
+# 3 or 5, as given to skald init or skald replicas. The chart only checks that the nodes suit it.
+replicas: 3
 # With fewer than three zones, the loss of one can stop every shard.
 allowFewerZones: false
 # Nodes that skald remove-node has removed, and whose pods may therefore go.

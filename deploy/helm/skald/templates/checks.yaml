@@ -12,6 +12,22 @@
 {{- if and (lt (values $holders | compact | uniq | len) 3) (not .Values.allowFewerZones) }}
 {{- fail "The nodes are in fewer than three zones, so losing one can stop every shard. Spread them, or set allowFewerZones" }}
 {{- end }}
+{{- if eq (int .Values.replicas) 5 }}
+{{- if lt (len $holders) 5 }}
+{{- fail "Five replicas need five nodes that are not routers" }}
+{{- end }}
+{{- $room := dict }}
+{{- range values $holders | compact }}
+{{- $_ := set $room . (min 2 (add1 (get $room . | default 0))) }}
+{{- end }}
+{{- $apart := 0 }}
+{{- range values $room }}
+{{- $apart = add $apart . }}
+{{- end }}
+{{- if and (lt $apart 5) (not .Values.allowFewerZones) }}
+{{- fail "One zone would hold three of five replicas, so losing it can stop every shard. Spread the nodes, or set allowFewerZones" }}
+{{- end }}
+{{- end }}
 {{- if and .Values.found .Values.restore }}
 {{- fail "A cluster is either founded or restored, so set only one of found and restore" }}
 {{- end }}

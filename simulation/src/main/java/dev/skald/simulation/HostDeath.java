@@ -81,22 +81,14 @@ final class HostDeath {
   /** {@code limit} is the provider's declared calls a second, or 0. */
   HostDeath(int nodes, int loops, int checkouts, int limit) {
     this.checkouts = checkouts;
-    App app =
-        App.named("tidewell")
-            .object("stock", new Stock(0, 0))
-            .object("wallet", new Wallet(0, 0))
-            .object("order", new Order(null))
-            .saga(Checkout.SAGA)
-            .service(
-                Service.of("payments", Payments.class, Payments.at(Provider.ADDRESS))
-                    .withKeyLifetime(Duration.ofHours(24))
-                    .withRetry(Retry.DEFAULT.withTimeout(TIME_OUT))
-                    .withLimits(limit, 0));
     int shards = Math.max(nodes, checkouts / CHECKOUTS_A_SHARD);
     Layout layout = new Layout(nodes, loops, shards, Settings.DEFAULT);
     cluster =
         new Cluster(
-            app, layout.with(LogLimits.retaining(LOG_BYTES_A_SHARD * shards / nodes)), 1, null);
+            shop(limit),
+            layout.with(LogLimits.retaining(LOG_BYTES_A_SHARD * shards / nodes)),
+            1,
+            null);
     cluster.skipReplayChecks();
     time = cluster.time();
     client = new Client(cluster);
@@ -107,6 +99,20 @@ final class HostDeath {
     while (!cluster.healthy()) {
       time.runFor(100);
     }
+  }
+
+  /** Only Tidewell's checkout, whose provider has that declared limit. */
+  static App shop(int limit) {
+    return App.named("tidewell")
+        .object("stock", new Stock(0, 0))
+        .object("wallet", new Wallet(0, 0))
+        .object("order", new Order(null))
+        .saga(Checkout.SAGA)
+        .service(
+            Service.of("payments", Payments.class, Payments.at(Provider.ADDRESS))
+                .withKeyLifetime(Duration.ofHours(24))
+                .withRetry(Retry.DEFAULT.withTimeout(TIME_OUT))
+                .withLimits(limit, 0));
   }
 
   /** Gives {@code progress} a line for each second, to go under {@link #HEADING}. */

@@ -85,6 +85,14 @@ public final class Simulate implements Callable<Integer> {
   @Nullable Integer hostDeath;
 
   @Option(
+      names = "--distances",
+      paramLabel = "MILLIS",
+      split = ",",
+      description =
+          "Instead of seeds, measure checkouts' waits with the second region so far away.")
+  List<Integer> distances = new ArrayList<>();
+
+  @Option(
       names = "--limit",
       paramLabel = "N",
       description = "With --host-death, the provider's declared calls a second.")
@@ -185,6 +193,13 @@ public final class Simulate implements Callable<Integer> {
     }
     if (!flatOut.isEmpty()) {
       return measureFlatOut();
+    }
+    if (!distances.isEmpty()) {
+      System.out.println(Distances.HEADING);
+      for (int copies : List.of(3, 5)) {
+        distances.forEach(millis -> System.out.println(Distances.measure(copies, millis)));
+      }
+      return CommandLine.ExitCode.OK;
     }
     if (hostDeath != null) {
       return measureHostDeath(hostDeath);

@@ -13,6 +13,7 @@ import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Clusters that keep five copies of each shard, from the start or from an operator's word. */
@@ -58,6 +59,23 @@ class TwoDeathsTest {
           stage.cluster.nodes().forEach(Node::resume);
           stage.cluster.node(0).start();
           writers.audit();
+        });
+  }
+
+  @Test
+  void aNodeIsSafeToStopBesideOneDeadPeerButNotBesideTwo() {
+    Stage.play(
+        layout(5, 5),
+        1,
+        stage -> {
+          Node asked = stage.cluster.node(0);
+          stage.cluster.node(3).losePower();
+          stage.time.runFor(4000);
+          assertThat(safeToStop(stage, asked)).isTrue();
+
+          stage.cluster.node(4).losePower();
+          stage.time.runFor(4000);
+          assertThat(safeToStop(stage, asked)).isFalse();
         });
   }
 
@@ -128,6 +146,12 @@ class TwoDeathsTest {
             assertThat(stage.client.ask(Request.cluster("drain", "n4", Bytes.EMPTY)).body())
                 .asString()
                 .contains("five copies need five"));
+  }
+
+  private static boolean safeToStop(Stage stage, Node node) {
+    CompletableFuture<Boolean> safe = node.host().safeToStop();
+    stage.await(safe::isDone);
+    return safe.join();
   }
 
   private static Response keep(Stage stage, String copies) {

@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 public final class AssumeLostCommand extends ClusterCommand {
   static final String RISK =
       "This can lose acknowledged writes. Shards that are waiting for this node will restart from"
-          + " the other two disks. If one of those is an old copy, or is empty, whatever only the"
+          + " their other disks. If one of those is an old copy, or is empty, whatever only the"
           + " lost node still held is gone for good. If the node can be started, start it instead.";
 
   @Parameters(

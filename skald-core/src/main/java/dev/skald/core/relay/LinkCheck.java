@@ -11,8 +11,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether the other replicas of each of this node's shards reach each other, by pinging
- * one through the other. Followers exchange nothing by themselves, so nobody knows until asked.
+ * Finds out whether a quorum of the other replicas of each of this node's shards reach each other,
+ * by pinging one through the other. Followers exchange nothing by themselves, so nobody knows until
+ * asked.
  */
 final class LinkCheck {
   /** Its pings have numbers from here on. The failure detector's are lower. */
@@ -32,6 +33,7 @@ final class LinkCheck {
   /** The pairs of nodes that have yet to answer, by the number of their ping. */
   private final Map<Long, List<Integer>> unanswered = new LinkedHashMap<>();
 
+  private List<ShardSpec> checked = List.of();
   private long nextNumber = FIRST_NUMBER;
   private int ticks;
   private @Nullable CompletableFuture<Boolean> round;
@@ -64,12 +66,23 @@ final class LinkCheck {
     if (current == null) {
       return;
     }
-    if (unanswered.isEmpty() || ticks == ROUND_TICKS) {
+    boolean linked = unanswered.isEmpty() || checked.stream().allMatch(this::hasLinkedQuorum);
+    if (linked || ticks == ROUND_TICKS) {
       round = null;
-      current.complete(unanswered.isEmpty());
+      current.complete(linked);
     } else if (ticks++ % RESEND_TICKS == 0) {
       unanswered.forEach(this::pingBothWays);
     }
+  }
+
+  /** Five can do without one more member besides this one. */
+  private boolean hasLinkedQuorum(ShardSpec shard) {
+    List<List<Integer>> cut =
+        unanswered.values().stream().filter(shard.nodes()::containsAll).toList();
+    return cut.isEmpty()
+        || (shard.spareMembers() > 1
+            && cut.getFirst().stream()
+                .anyMatch(node -> cut.stream().allMatch(pair -> pair.contains(node))));
   }
 
   /** Either answer will do, since this node may reach only one of the two. */
@@ -83,7 +96,8 @@ final class LinkCheck {
     nextRound = null;
     ticks = 0;
     unanswered.clear();
-    shards.get().stream()
+    checked = shards.get();
+    checked.stream()
         .map(shard -> shard.nodes().stream().filter(node -> node != self).sorted().toList())
         .flatMap(LinkCheck::pairsOf)
         .distinct()

@@ -42,10 +42,12 @@ export function rebalancingNotices({ directory, directorySilent }) {
   if (!directory) {
     return directorySilent && el("p.banner.warn", el("strong", "The directory did not answer. "), "Any drain or rebalancing is not shown.");
   }
-  const { movesLeft, splitsLeft, orders, nodes } = directory;
+  const { movesLeft, splitsLeft, orders, nodes, replicas, resizing } = directory;
   const notices = [
     movesLeft + splitsLeft > 0 && el("p.banner.second", el("strong", "Rebalancing. "),
       `About ${count(movesLeft)} move(s) and ${count(splitsLeft)} split(s) are left, with ${count(orders.length)} under way.`),
+    resizing > 0 && el("p.banner.second", el("strong", `Going to ${replicas} replicas. `),
+      `${count(resizing)} shard(s) have another number for now.`),
     ...nodes.map(({ name, state, waitsFor }) =>
       waitsFor && el("p.banner.warn", el("strong", `${name} is ${state}, but has to wait. `), waitsFor)),
   ].filter(Boolean);
@@ -138,6 +140,7 @@ export function shardsPage(state) {
       const [tone, text] = copy ? condition(copy.node, copy.shard) : absence;
       return badge(tone === "accent" ? "plain" : tone, `${name} ${text}`);
     }));
+  const home = cluster.directory?.home?.length ? `. Leaders are at home in ${cluster.directory.home.join(", or else ")}` : "";
   const fromLeader = (valueOf) => (row) => count(row.leader && valueOf(row.leader.shard));
   const lag = ({ copies }) => {
     const applied = copies.map(({ shard }) => shard.applied);
@@ -146,7 +149,7 @@ export function shardsPage(state) {
   return [
     rebalancingNotices(state),
     nodesCard(state, true),
-    card("Shards", muted("A shard is named after the first hash of its range"), table([
+    card("Shards", muted(`A shard is named after the first hash of its range${home}`), table([
       ["Shard", (row) => el("code", String(row.id))],
       ["Replicas", replicas],
       ["Term", fromLeader((shard) => shard.term), "number"],
