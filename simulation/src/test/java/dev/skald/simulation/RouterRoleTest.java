@@ -23,8 +23,6 @@ import org.junit.jupiter.api.Test;
 /** What the directory does with routers. */
 class RouterRoleTest {
   private static final int CHECKOUTS = 60;
-  private static final String ROUTER =
-      "{\"peer\":\"r:2\",\"http\":\"http://r:1\",\"machine\":\"r\",\"router\":%s}";
 
   @Test
   void routersGetNoReplicaAsNodesComeAndDie() {
@@ -156,7 +154,10 @@ class RouterRoleTest {
   }
 
   private static Response addRouter(Cluster cluster, Object role) {
-    byte[] body = ROUTER.formatted(role).getBytes(UTF_8);
+    byte[] body =
+        "{\"peer\":\"r:2\",\"http\":\"http://r:1\",\"machine\":\"r\",\"router\":%s}"
+            .formatted(role)
+            .getBytes(UTF_8);
     return cluster.ask(cluster.node(0), Request.cluster("add", "r", body));
   }
 

@@ -21,7 +21,6 @@ import picocli.CommandLine.Option;
 /** What the peak costs one small host among 600, measured on a few. See journal/router-role.md. */
 @Command(name = "share", description = "One host's share of the peak on 600, as a share of a core.")
 public final class Share extends Scenario {
-  private static final int HOSTS = 12;
   private static final double CHECKOUTS_A_HOST = 25_000 / 600.0;
   private static final double EVENTS_A_HOST = 200_000 / 600.0;
   private static final int PEOPLE = 20_000;
@@ -38,7 +37,10 @@ public final class Share extends Scenario {
   private static final List<String> JVM =
       List.of("-XX:ActiveProcessorCount=1", "-XX:-UseDynamicNumberOfCompilerThreads");
 
-  @Option(names = "--routers", description = "Besides the twelve hosts (default: 3).")
+  @Option(names = "--hosts", description = "Six or more. Allow a core for each (default: 12).")
+  private int hosts = 12;
+
+  @Option(names = "--routers", description = "Besides those (default: 3).")
   private int routers = 3;
 
   @Option(names = "--batch", description = "Events in a request (default: 8, for 8 leaders).")
@@ -56,13 +58,14 @@ public final class Share extends Scenario {
   @Override
   List<String> prepare() {
     require(routers >= 0 && seconds > 0, "--routers must be at least 0, and --seconds above 0");
+    require(hosts >= 6, "--hosts must be at least 6");
     require(batch >= 1 && batch <= 1000, "--batch must be from 1 to 1000");
-    return List.of("--loops=1", "--shards=" + HOSTS, "--set=shardsPerNode=0");
+    return List.of("--loops=1", "--shards=" + hosts, "--set=shardsPerNode=0");
   }
 
   @Override
   ClusterSpec adjust(ClusterSpec spec) {
-    return spec.relayed(HOSTS).withRouters(routers).withJavaOptions(JVM);
+    return spec.relayed(hosts).withRouters(routers).withJavaOptions(JVM);
   }
 
   @Override
@@ -84,19 +87,19 @@ public final class Share extends Scenario {
     Pause.seconds(warmUpSeconds / 2.0);
     mark(trial, "measuring");
     int all = trial.cluster().size();
-    Used hostsBefore = used(trial, 0, HOSTS);
-    Used routersBefore = used(trial, HOSTS, all);
+    Used hostsBefore = used(trial, 0, hosts);
+    Used routersBefore = used(trial, hosts, all);
     Span span = trial.hold(seconds);
-    Used hosts = used(trial, 0, HOSTS);
-    Used theRouters = used(trial, HOSTS, all);
+    Used hostsAfter = used(trial, 0, hosts);
+    Used routersAfter = used(trial, hosts, all);
     trial.drain();
     afterAudit(
         card -> {
           card.heading("Each host, each second");
-          card.atMost("share of a core", score(card, hostsBefore, hosts), "%", TARGET_PERCENT);
+          card.atMost("share of a core", score(card, hostsBefore, hostsAfter), "%", TARGET_PERCENT);
           if (routers > 0) {
             card.heading("The routers, for each host and second");
-            card.figure("share of a core", score(card, routersBefore, theRouters), "%");
+            card.figure("share of a core", score(card, routersBefore, routersAfter), "%");
           }
           card.heading("Checkouts");
           scoreSteady(card, trial.timeline().series("checkout"), span, PEAK_P99_MILLIS);
@@ -109,8 +112,8 @@ public final class Share extends Scenario {
   private void compile(Trial trial) {
     say(trial, "warming up");
     Keys people = Keys.even(0, PEOPLE);
-    trial.engine().flatOut(50 * HOSTS, new Checkouts(people, Keys.even(0, ITEMS)));
-    trial.engine().flatOut(10 * HOSTS, Jobs.events("events", people, batch, 0));
+    trial.engine().flatOut(50 * hosts, new Checkouts(people, Keys.even(0, ITEMS)));
+    trial.engine().flatOut(10 * hosts, Jobs.events("events", people, batch, 0));
     Pause.seconds(2.0 * warmUpSeconds);
     trial.drain();
   }
@@ -119,7 +122,7 @@ public final class Share extends Scenario {
     say(trial, "finding the keys' leaders");
     Engine engine = trial.engine();
     Names names = engine.names();
-    double rate = scale * HOSTS * CHECKOUTS_A_HOST;
+    double rate = scale * hosts * CHECKOUTS_A_HOST;
     int count = (int) (rate * (warmUpSeconds + seconds + 30));
     int first = engine.takeCheckoutNumbers(count);
     int[] sagas = Insight.leaders(trial, "checkout", names::checkout, first, count);
@@ -129,7 +132,7 @@ public final class Share extends Scenario {
     Scattered load = new Scattered(Insight.neighbours(trial));
     trial.cluster().provider().set(Map.of("latencyMedianMs", 300, "latencyP99Ms", 1500));
     engine.atRate(rate, load.checkouts(first, sagas, wallets, items));
-    engine.atRate(scale * HOSTS * EVENTS_A_HOST / batch, load.events(viewers, batch));
+    engine.atRate(scale * hosts * EVENTS_A_HOST / batch, load.events(viewers, batch));
   }
 
   private static Used used(Trial trial, int from, int to) {
@@ -143,8 +146,8 @@ public final class Share extends Scenario {
   }
 
   /** Adds the parts of the cost, and gives the whole as a percentage of a core. */
-  private static double score(Scorecard card, Used before, Used after) {
-    double hostSeconds = HOSTS * (after.nanos - before.nanos) / 1e9;
+  private double score(Scorecard card, Used before, Used after) {
+    double hostSeconds = hosts * (after.nanos - before.nanos) / 1e9;
     double compiling = 1000 * (after.compilerSeconds - before.compilerSeconds) / hostSeconds;
     double cpu = 1000 * (after.cpuSeconds - before.cpuSeconds) / hostSeconds - compiling;
     double writes = (after.writes - before.writes) / hostSeconds;
