@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.Recurrence;
 import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -14,6 +15,7 @@ import dev.skald.model.wire.Format;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,15 @@ class MassSchedulesTest {
       public Bell apply(Bell bell, Turn<Bell> turn) {
         turn.schedule(
             sound, Instant.ofEpochMilli(at), sound.equals("ring") ? new Ring() : new Toll());
+        return bell;
+      }
+    }
+
+    @Exposed
+    record Swing() implements Event<Bell> {
+      @Override
+      public Bell apply(Bell bell, Turn<Bell> turn) {
+        turn.schedule("swing", Recurrence.every(Duration.ofSeconds(1)), new Ring());
         return bell;
       }
     }
@@ -107,8 +118,34 @@ class MassSchedulesTest {
     tolls(Request.Pause.Verb.RESUME);
     runTo(due + 60_000);
 
-    assertThat(Json.tree(ask(Request.read("bell", "own")).body()).at("/state/heard").asString())
-        .isEqualTo("toll ring ");
+    assertThat(heard()).isEqualTo("toll ring ");
+  }
+
+  @Test
+  void anIntervalCatchesUpWithFewScans() {
+    cluster.time().runUntil(() -> cluster.node(0).writesNewestFormat(), 60_000);
+    runTo(in(1000));
+    call("swing", new Bell.Swing());
+    stopUntil(in(1_000_000));
+    long scansBefore = scans();
+    runTo(in(60_000));
+
+    assertThat(fired()).isGreaterThan(1000);
+    assertThat(scans() - scansBefore).isLessThan(fired() / 4);
+  }
+
+  @Test
+  void anObjectThatHadOneScheduleKeepsTheOrderOfTwo() {
+    call("swing", new Bell.Swing());
+    stopUntil(in(5000));
+    runTo(in(5000));
+    tolls(Request.Pause.Verb.PAUSE);
+    call("wind", new Bell.Wind("toll", in(100)));
+    runTo(in(1000));
+    String before = heard();
+    runTo(in(20_000));
+
+    assertThat(heard()).startsWith("ring ring").isEqualTo(before);
   }
 
   @Test
@@ -116,9 +153,7 @@ class MassSchedulesTest {
     long due = in(10_000);
     call("spread", new Bell.Spread(due));
     runTo(due - 1000);
-    cluster.nodes().forEach(Node::losePower);
-    runTo(due + 10_000);
-    cluster.nodes().forEach(Node::start);
+    stopUntil(due + 10_000);
     long most = 0;
     for (int i = 0; i < 100; i++) {
       cluster.time().runFor(100);
@@ -131,6 +166,16 @@ class MassSchedulesTest {
 
     assertThat(fired()).isEqualTo(BELLS);
     assertThat(most).isZero();
+  }
+
+  private String heard() {
+    return Json.tree(ask(Request.read("bell", "own")).body()).at("/state/heard").asString();
+  }
+
+  private void stopUntil(long time) {
+    cluster.nodes().forEach(Node::losePower);
+    runTo(time);
+    cluster.nodes().forEach(Node::start);
   }
 
   private long fired() {

@@ -126,7 +126,7 @@ final class Firings {
       return;
     }
     Due due = new Due(timer, schedule);
-    Due first = order.firstToFire(due);
+    Due first = order.firstToFire(object, due);
     CodeName code = due.code();
     if (first == null) {
       schedules.replace(timer, schedule, schedule.dueAt(context.passed() + 1, schedule.failures()));

@@ -18,6 +18,9 @@ final class ObjectRow implements Row {
   /** Added to the version, which is far smaller, if a {@link #feedKey} follows. */
   private static final int HAS_FEED_KEY = 1 << 20;
 
+  /** Added to the version for {@link #hasOneSchedule}. Since format 6. */
+  private static final int HAS_ONE_SCHEDULE = 1 << 19;
+
   final Address address;
   private final Key key;
   int version;
@@ -38,6 +41,9 @@ final class ObjectRow implements Row {
    * which hides those rows at once. It is 0 until the object has any.
    */
   long life;
+
+  /** Set once a firing has looked for its other schedules in vain, until it gets a new one. */
+  boolean hasOneSchedule;
 
   long parkedEvents;
 
@@ -70,7 +76,8 @@ final class ObjectRow implements Row {
 
   private ObjectRow restore(Input in) {
     int tagged = in.varint();
-    version = tagged & ~HAS_FEED_KEY;
+    version = tagged & ~(HAS_FEED_KEY | HAS_ONE_SCHEDULE);
+    hasOneSchedule = (tagged & HAS_ONE_SCHEDULE) != 0;
     feedKey = (tagged & HAS_FEED_KEY) == 0 ? Bytes.EMPTY : in.bytes();
     state = in.bytes();
     journal = Head.read(in);
@@ -103,10 +110,11 @@ final class ObjectRow implements Row {
 
   @Override
   public void writeTo(Output out) {
+    int tagged = hasOneSchedule ? version | HAS_ONE_SCHEDULE : version;
     if (feedKey.length == 0) {
-      out.varint(version);
+      out.varint(tagged);
     } else {
-      out.varint(version | HAS_FEED_KEY).bytes(feedKey);
+      out.varint(tagged | HAS_FEED_KEY).bytes(feedKey);
     }
     journal.writeTo(out.bytes(state)).varint(life).varint(parkedEvents);
     if (journalBegan != 0) {

@@ -9,6 +9,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -66,13 +67,22 @@ final class ScheduleOrder {
    * The occurrence to which this one gives way, or itself if there is none. Null means that the
    * search is not over, and goes on when it is asked again.
    */
-  @Nullable Due firstToFire(Due due) {
-    return schedules.mayOvertake(due) ? firstOfItsObject(due) : due;
+  @Nullable Due firstToFire(ObjectRow object, Due due) {
+    if (object.hasOneSchedule || !schedules.mayOvertake(due)) {
+      return due;
+    }
+    List<Key> others = schedules.beside(due.timer(), MOST_READ);
+    // An interval that is catching up would otherwise search again for each occurrence.
+    object.hasOneSchedule = others.isEmpty() && context.rows.writes(Format.V6);
+    return firstAmong(due, others);
   }
 
   /** As {@link #firstToFire}, for an occurrence that has not come to the head of the queue. */
   @Nullable Due firstOfItsObject(Due due) {
-    List<Key> others = schedules.beside(due.timer(), MOST_READ);
+    return firstAmong(due, schedules.beside(due.timer(), MOST_READ));
+  }
+
+  private @Nullable Due firstAmong(Due due, List<Key> others) {
     if (others.size() == MOST_READ) {
       return schedules.earliestOfMany(due, this::holdsLaterOnes);
     }

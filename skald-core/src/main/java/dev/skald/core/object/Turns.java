@@ -278,6 +278,7 @@ final class Turns {
         boolean hadAny = beginLife(object);
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
         Schedule stored = hadAny ? schedules.get(timer) : null;
+        object.hasOneSchedule &= stored != null;
         // A late firing must not skip the times that lie between its own and the present.
         boolean backdates =
             set.backdated() != null && stored != null && stored.occurrence() <= turn.time();
