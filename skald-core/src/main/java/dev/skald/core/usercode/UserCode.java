@@ -256,7 +256,7 @@ public final class UserCode {
       // Its return would prove less: an equal message later in the batch may be the fatal one.
       afterCommit.accept(() -> fatalWork.acquit(work));
     }
-    long began = loop.nanos();
+    long began = timed ? loop.nanos() : 0;
     long waited = timed ? loop.waitedForCoreNanos(began - FORGIVEN_NANOS) : 0;
     shardNanos = 0;
     runningCode = name;
@@ -282,8 +282,8 @@ public final class UserCode {
       counters.add(Counters.Count.HANDLER_FAILURES, 1);
     } catch (Throwable thrown) {
       counters.add(Counters.Count.HANDLER_FAILURES, 1);
-      if (began - quietUntil >= 0) {
-        quietUntil = began + SECOND_NANOS;
+      if (loop.nanos() - quietUntil >= 0) {
+        quietUntil = loop.nanos() + SECOND_NANOS;
         warn(owner, thrown);
       }
       throw new Failure(ResultCode.FAILED, Failure.describe(thrown));
