@@ -36,7 +36,7 @@ The price is a hand-over for each further effect, and that effects which ran sid
 - **Blocking code that only reads is a look-up too,** through `attempt.fetch(work)`. Handing a token over would have stored it.
 - **`harmless` stays,** since a chain must be able to say that a refusal leaves nothing behind.
 
-A declaration that a failure sent nothing would be one more way from `OPEN` to `UNSENT`. One that a step only reads would keep its call out of `IN_DOUBT`.
+Two [later declarations](ordinary-libraries.md) say that a failure sent nothing, and that a step only reads.
 
 ## What we got wrong
 

@@ -16,6 +16,7 @@ import dev.skald.simulation.load.CustomerLoad;
 import dev.skald.simulation.load.Dice;
 import dev.skald.simulation.load.FeedLoad;
 import dev.skald.simulation.load.IndexLoad;
+import dev.skald.simulation.load.KioskLoad;
 import dev.skald.simulation.load.Load;
 import dev.skald.simulation.load.Operator;
 import dev.skald.simulation.load.Provider;
@@ -236,7 +237,8 @@ final class Run {
             () -> new WebhookLoad(client, dice, world.cluster()),
             () -> new TourLoad(client, dice, time, world.provider(), world.post()),
             () -> new BillLoad(client, dice, world.cluster(), world.provider(), world.post()),
-            () -> new TillLoad(client, dice, time, world.provider(), world.post()));
+            () -> new TillLoad(client, dice, time, world.provider(), world.post()),
+            () -> new KioskLoad(client, dice, time, world.post()));
     if (onlyCheckouts) {
       return new ArrayList<>(List.of(kinds.getFirst().get()));
     }

@@ -3,6 +3,7 @@ package dev.skald.simulation;
 import dev.skald.api.App;
 import dev.skald.api.Service;
 import dev.skald.simulation.check.Invariant;
+import dev.skald.simulation.lab.Kiosk;
 import dev.skald.simulation.lab.Lab;
 import dev.skald.simulation.lab.Post;
 import dev.skald.simulation.lab.Till;
@@ -56,7 +57,8 @@ record World(Cluster cluster, Client client, Provider provider, Post post) {
         declared(Service.of("post", Post.class, post), callLimit),
         declared(
             Service.of("till", Till.class, new Till(Payments.at(Provider.ADDRESS), post)),
-            callLimit));
+            callLimit),
+        declared(Service.of("kiosk", Kiosk.class, new Kiosk(post)), callLimit));
   }
 
   private static <C> Service<C> declared(Service<C> service, int callLimit) {

@@ -65,9 +65,24 @@ public interface Attempt {
 
   /**
    * Runs the action's effect on a thread of its own, which is interrupted at the time-out. It was
-   * applied if {@code work} returns, and refused if that throws a {@link Refusal}.
+   * applied if {@code work} returns, and refused if that throws a {@link Refusal}. Any other
+   * exception puts the call in doubt, except {@link NotSent}.
    */
   <T> CompletionStage<T> blocking(Callable<T> work);
+
+  /** Blocking code that takes the action's {@link #idempotencyKey}. */
+  interface KeyedWork<T> {
+    T call(String key) throws Exception;
+  }
+
+  /**
+   * As {@link #blocking}, and declares that the service tells a repeat of {@code work} by that key
+   * alone. After a restore, Skald may then repeat it as it would a request.
+   */
+  default <T> CompletionStage<T> blockingUnderKey(KeyedWork<T> work) {
+    String key = idempotencyKey();
+    return blocking(() -> work.call(key));
+  }
 
   /**
    * Declares that the call's outcome does not depend on the action's effect: it needs no undo if

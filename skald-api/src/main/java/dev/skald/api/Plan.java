@@ -135,6 +135,12 @@ public final class Plan<I> {
     return new Planned.Single<>(this, add(name, Kind.OPTIONAL, oneIf(condition, work)), work);
   }
 
+  /** As {@link #step}, for a read, which can be given a default. */
+  public <R> Planned.Read<I, R> read(
+      String name, BiFunction<I, Progress, ExternalRead<?, R>> read) {
+    return new Planned.Read<>(this, add(name, Kind.ONE, one(read)));
+  }
+
   private Maker<I> one(BiFunction<I, Progress, ?> work) {
     return (input, done) -> List.of(work.apply(input, done));
   }

@@ -2,6 +2,7 @@ package dev.skald.api;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiFunction;
@@ -149,6 +150,37 @@ public abstract sealed class Planned<I, R> implements Result.OfStep<R> {
     }
 
     /** Whether a fallback was applied in place of the step's own work. */
+    public Result<Boolean> fellBack() {
+      return new Result.FellBack(index());
+    }
+  }
+
+  /** A step that is one {@link ExternalRead}. */
+  public static final class Read<I, R> extends Planned<I, R> {
+    Read(Plan<I> plan, int index) {
+      super(plan, index);
+    }
+
+    /** Undoes the saga unless the read ends this soon after it began, or has a default. */
+    public Read<I, R> within(Duration limit) {
+      limitTo(limit);
+      return this;
+    }
+
+    /**
+     * Goes on with {@code value} as the result once the time of {@link #within} has passed. A
+     * refusal still undoes the saga.
+     */
+    public Read<I, R> orDefault(R value) {
+      if (options().limit().isZero()) {
+        throw new IllegalStateException(
+            "Step " + plan.entry(index()).name() + " needs within(...) before its default");
+      }
+      plan.set(index(), options().defaultingTo(Objects.requireNonNull(value, "value")));
+      return this;
+    }
+
+    /** Whether the step took its default. */
     public Result<Boolean> fellBack() {
       return new Result.FellBack(index());
     }

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Objects;
 
 /** Fails an attempt at an {@link Action} without settling it, and says how long to wait. */
-public final class RetryLater extends RuntimeException {
+public sealed class RetryLater extends RuntimeException permits NotSent {
   private static final long serialVersionUID = 1;
   private final Duration delay;
 

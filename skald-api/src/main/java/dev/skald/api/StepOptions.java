@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  * What the methods of {@link Planned} have added to a step, as the runtime reads it.
  *
  * @param limit the time that each of its tries may take, or zero if only the deadline bounds that
+ * @param byDefault a read's result once that time has passed
  * @param laterTries what may follow a refusal, in order
  * @param matching which of a wait's signals count, given the saga's input
  * @param exposed whether a wait's signal is open to any client, though there is a webhook
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  */
 public record StepOptions<I>(
     Duration limit,
+    Optional<Object> byDefault,
     List<Try<I>> laterTries,
     Optional<BiPredicate<I, Object>> matching,
     boolean exposed,
@@ -55,21 +57,27 @@ public record StepOptions<I>(
 
   static <I> StepOptions<I> none() {
     return new StepOptions<>(
-        Duration.ZERO, List.of(), Optional.empty(), false, OptionalInt.empty());
+        Duration.ZERO, Optional.empty(), List.of(), Optional.empty(), false, OptionalInt.empty());
   }
 
   static <I> StepOptions<I> ofWait(
       Optional<BiPredicate<I, Object>> matching, boolean exposed, OptionalInt refundedBy) {
-    return new StepOptions<>(Duration.ZERO, List.of(), matching, exposed, refundedBy);
+    return new StepOptions<>(
+        Duration.ZERO, Optional.empty(), List.of(), matching, exposed, refundedBy);
   }
 
   StepOptions<I> limitedTo(Duration time) {
-    return new StepOptions<>(time, laterTries, matching, exposed, refundedBy);
+    return new StepOptions<>(time, byDefault, laterTries, matching, exposed, refundedBy);
+  }
+
+  StepOptions<I> defaultingTo(Object value) {
+    return new StepOptions<>(limit, Optional.of(value), laterTries, matching, exposed, refundedBy);
   }
 
   StepOptions<I> then(Try<I> next) {
     return new StepOptions<>(
         limit,
+        byDefault,
         Stream.concat(laterTries.stream(), Stream.of(next)).toList(),
         matching,
         exposed,

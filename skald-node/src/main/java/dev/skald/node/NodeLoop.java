@@ -11,6 +11,7 @@ import dev.skald.node.loop.CoreUse;
 import dev.skald.node.loop.CoreWaits;
 import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
+import dev.skald.node.monitor.Tracing;
 import dev.skald.node.outbound.Blocking;
 import dev.skald.node.outbound.Callers;
 import dev.skald.node.peer.LoopTransport;
@@ -157,6 +158,11 @@ final class NodeLoop implements Loop {
   @Override
   public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
     return Blocking.of(service.name()).run(reactor, work, timeoutMillis);
+  }
+
+  @Override
+  public <T> Callable<T> inTrace(String trace, Callable<T> work) {
+    return Tracing.contextOf(trace).wrap(work);
   }
 
   @Override

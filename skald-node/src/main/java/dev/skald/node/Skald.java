@@ -75,6 +75,13 @@ public final class Skald implements AutoCloseable {
     }
   }
 
+  static {
+    // HttpURLConnection would resend a POST that had no answer. If it then can't connect, the
+    // action
+    // sees only that, and says that nothing was sent.
+    System.getProperties().putIfAbsent("sun.net.http.retryPost", "false");
+  }
+
   /**
    * A node's {@code main}, whose one argument is its configuration file. It serves until the
    * process is told to stop. A mistake in the set-up is printed, and exits with status 2.

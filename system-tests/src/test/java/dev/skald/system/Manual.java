@@ -1,17 +1,33 @@
 package dev.skald.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.tools.ToolProvider;
 
 /** Reads the README and the pages of {@code docs}. */
 final class Manual {
   private static final Pattern FENCED = Pattern.compile("(?ms)^```(\\w*)\\n(.*?)^```$");
+  private static final Pattern PLACE = Pattern.compile("(?m)^ *// example: (.+)$");
+
+  private static final String IMPORTS =
+      """
+      import static org.junit.jupiter.api.Assertions.*;
+      import dev.skald.api.*; import dev.skald.testkit.*; import org.junit.jupiter.api.Test;
+      import java.net.URI; import java.nio.file.Path; import java.time.*; import java.util.*;
+      import java.util.concurrent.*;
+      """;
 
   /** A fenced block of code. */
   record Block(String text) {
@@ -39,6 +55,40 @@ final class Manual {
         .filter(block -> block.group(1).matches(language))
         .map(block -> new Block(block.group(2)))
         .toList();
+  }
+
+  /** Compiles the program that holds a page's Java, as {@link ManualTest} describes it. */
+  static void compile(Path page, Path folder) throws IOException {
+    Path holder =
+        Path.of("src/test/manual", page.getFileName().toString().replace(".md", ".java.txt"));
+    assertThat(holder).as("the program that holds the Java of %s", page).exists();
+    List<String> fragments =
+        blocks(page, "java").stream().flatMap(block -> block.fragments().stream()).toList();
+    List<String> unused = new ArrayList<>(fragments);
+    String program =
+        PLACE
+            .matcher(Files.readString(holder))
+            .replaceAll(
+                place -> {
+                  List<String> found =
+                      fragments.stream()
+                          .filter(f -> f.replaceAll("\\s+", " ").startsWith(place.group(1)))
+                          .toList();
+                  assertThat(found)
+                      .as("fragments of %s that start with %s", page, place.group(1))
+                      .hasSize(1);
+                  unused.removeAll(found);
+                  return Matcher.quoteReplacement(found.getFirst());
+                });
+    assertThat(unused).as("fragments of %s that %s leaves out", page, holder).isEmpty();
+
+    Path source = Files.writeString(folder.resolve("Examples.java"), IMPORTS + program);
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    String[] arguments = {
+      "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString()
+    };
+    int exit = ToolProvider.getSystemJavaCompiler().run(null, errors, errors, arguments);
+    assertThat(exit).as("%s%n%s", page, errors.toString(UTF_8)).isZero();
   }
 
   static String prose(Path page) {

@@ -1,11 +1,9 @@
 package dev.skald.system;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.dist.Launcher;
 import dev.skald.system.Manual.Block;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URL;
@@ -15,10 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,19 +32,10 @@ import picocli.CommandLine;
  */
 @Timeout(240)
 class ManualTest {
-  private static final Pattern PLACE = Pattern.compile("(?m)^ *// example: (.+)$");
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#\\s]*)(?:#([^)]*))?\\)");
   private static final Pattern COMMAND =
       Pattern.compile("(?m)^(?:\\$ |taskset .*? )?(?:bin/)?skald (.*)$");
   private static final Pattern WORD = Pattern.compile("'([^']*)'|\"([^\"]*)\"|(\\S+)");
-
-  private static final String IMPORTS =
-      """
-      import static org.junit.jupiter.api.Assertions.*;
-      import dev.skald.api.*; import dev.skald.testkit.*; import org.junit.jupiter.api.Test;
-      import java.net.URI; import java.nio.file.Path; import java.time.*; import java.util.*;
-      import java.util.concurrent.*;
-      """;
 
   static Stream<Path> pagesWithJava() throws IOException {
     return Manual.pages().stream().filter(page -> !Manual.blocks(page, "java").isEmpty());
@@ -57,36 +44,7 @@ class ManualTest {
   @ParameterizedTest
   @MethodSource("pagesWithJava")
   void itsJavaCompilesAndRuns(Path page, @TempDir Path temp) throws Exception {
-    Path holder =
-        Path.of("src/test/manual", page.getFileName().toString().replace(".md", ".java.txt"));
-    assertThat(holder).as("the program that holds the Java of %s", page).exists();
-    List<String> fragments =
-        Manual.blocks(page, "java").stream().flatMap(block -> block.fragments().stream()).toList();
-    List<String> unused = new ArrayList<>(fragments);
-    String program =
-        PLACE
-            .matcher(Files.readString(holder))
-            .replaceAll(
-                place -> {
-                  List<String> found =
-                      fragments.stream()
-                          .filter(f -> f.replaceAll("\\s+", " ").startsWith(place.group(1)))
-                          .toList();
-                  assertThat(found)
-                      .as("fragments of %s that start with %s", page, place.group(1))
-                      .hasSize(1);
-                  unused.removeAll(found);
-                  return Matcher.quoteReplacement(found.getFirst());
-                });
-    assertThat(unused).as("fragments of %s that %s leaves out", page, holder).isEmpty();
-
-    Path source = Files.writeString(temp.resolve("Examples.java"), IMPORTS + program);
-    ByteArrayOutputStream errors = new ByteArrayOutputStream();
-    String[] arguments = {
-      "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString()
-    };
-    int exit = ToolProvider.getSystemJavaCompiler().run(null, errors, errors, arguments);
-    assertThat(exit).as("%s%n%s", page, errors.toString(UTF_8)).isZero();
+    Manual.compile(page, temp);
     try (URLClassLoader loader =
         new URLClassLoader(new URL[] {temp.toUri().toURL()}, getClass().getClassLoader())) {
       loader.loadClass("Examples").getMethod("run", Path.class).invoke(null, temp);

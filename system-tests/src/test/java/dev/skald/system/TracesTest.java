@@ -3,6 +3,7 @@ package dev.skald.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.Event;
@@ -60,12 +61,27 @@ class TracesTest {
     }
   }
 
+  record Diary(BlockingQueue<String> heard) {
+    record Note() implements Action<Diary, Boolean> {
+      @Override
+      public CompletionStage<Boolean> run(Diary diary, Attempt attempt) {
+        return attempt.blocking(
+            () -> {
+              SpanContext span = Span.current().getSpanContext();
+              return diary.heard.add(
+                  span.isValid() ? span.getTraceId() + "-" + span.getSpanId() : "none");
+            });
+      }
+    }
+  }
+
   record Clerk() {
     @Exposed
     record Write(String path) implements Event<Clerk> {
       @Override
       public Clerk apply(Clerk clerk, Turn<Clerk> turn) {
         turn.call(new Mail.Send(path));
+        turn.call(new Diary.Note());
         return clerk;
       }
     }
@@ -86,6 +102,7 @@ class TracesTest {
           plan -> plan.child("post", POST, (letter, done) -> letter, String.class));
 
   private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> inBlockingCode = new LinkedBlockingQueue<>();
 
   @Test
   @SuppressWarnings("try") // The scope only has to be open.
@@ -114,6 +131,9 @@ class TracesTest {
             .saga(POST)
             .saga(ERRAND)
             .service(
+                Service.of("diary", Diary.class, new Diary(inBlockingCode))
+                    .withKeyLifetime(Duration.ofHours(3)))
+            .service(
                 Service.of("mail", Mail.class, new Mail(uri)).withKeyLifetime(Duration.ofHours(3)));
     try (Skald node = Skald.embedded(app, dir, 0);
         SkaldClient client = SkaldClient.connect(app, List.of(node.uri()), node.token())) {
@@ -135,6 +155,8 @@ class TracesTest {
               "/put " + TRACED,
               "/batch " + TRACED,
               "/untraced null null");
+      assertThat(List.of(inBlockingCode.take(), inBlockingCode.take()))
+          .containsExactlyInAnyOrder(TRACE + "-" + SPAN, "none");
     } finally {
       mail.stop(0);
     }

@@ -32,7 +32,7 @@ public final class Lab {
   }
 
   /** Adds the lab's objects, sagas and services to an application that has Tidewell's payments. */
-  public static App addTo(App app, Service<Post> post, Service<Till> till) {
+  public static App addTo(App app, Service<Post> post, Service<Till> till, Service<Kiosk> kiosk) {
     return app.object("tape", new Tape(List.of()))
         .object("relay", new Relay(Map.of(), Map.of(), List.of()))
         .object("account", new Account(0))
@@ -51,6 +51,8 @@ public final class Lab {
         .saga(Bill.FIRST)
         .saga(Bill.SECOND)
         .saga(Till.SAGA)
+        .saga(Kiosk.SAGA)
+        .service(kiosk)
         .service(post)
         .service(till)
         .addToFeed("account")

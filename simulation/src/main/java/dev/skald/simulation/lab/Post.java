@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionStage;
 
 /** A service that is called by blocking code, and remembers the keys used for each reference. */
@@ -22,15 +24,23 @@ public final class Post {
       String key = attempt.idempotencyKey();
       return attempt.blocking(
           () -> {
-            post.keys
-                .computeIfAbsent(reference, unused -> new LinkedHashMap<>())
-                .putIfAbsent(key, Lab.time().trueMillis());
+            post.take(reference, key);
             if (flaw.pass(refuse)) {
               throw Refusal.keyChecked("asked to refuse");
             }
             return reference;
           });
     }
+  }
+
+  void take(String reference, String key) {
+    keys.computeIfAbsent(reference, unused -> new LinkedHashMap<>())
+        .putIfAbsent(key, Lab.time().trueMillis());
+  }
+
+  /** What any letter has been for. */
+  public Set<String> references() {
+    return new TreeSet<>(keys.keySet());
   }
 
   /** How many different letters with that reference there have been. */

@@ -125,6 +125,8 @@ public final class Reconciler {
     if (row.path("type").asString().equals(TillLoad.TYPE)) {
       return lookUpChain(row);
     }
+    Invariant.EVERYTHING_ENDS.require(
+        !row.path("body").has("answer"), () -> "A read waits for an operator: " + row);
     String reference = row.at("/body/reference").asString();
     if (!row.path("body").has("card")) {
       boolean posted = post.letters(reference) > 0 && !row.at("/body/refuse").asBoolean();
@@ -201,6 +203,11 @@ public final class Reconciler {
       }
     }
     provider.references().forEach(this::audit);
+    for (String sale : post.references()) {
+      Invariant.STEPS_APPLY_ONCE.require(
+          !sale.startsWith(KioskLoad.TYPE) || post.letters(sale) == 1,
+          () -> sale + " was made under two keys");
+    }
   }
 
   private void audit(String reference) {

@@ -81,7 +81,13 @@ record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call 
 
   @SuppressWarnings("unchecked") // The catalog has checked the action against its service.
   Action<Object, Object> decode() throws Failure {
-    return (Action<Object, Object>) model(name()).codec().fromStore(body());
+    ActionModel model = model(name());
+    if (call.onlyReads() && !model.onlyReads()) {
+      throw Failure.wrongBuild(model.name() + " was called as a read, and is none in this build");
+    } else if (undoes() && model.onlyReads()) {
+      throw Failure.wrongBuild(model.name() + " was applied, and has no undo in this build");
+    }
+    return (Action<Object, Object>) model.codec().fromStore(body());
   }
 
   /** Runs the action or its undo. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.api.Action;
 import dev.skald.api.Attempt;
 import dev.skald.api.Http;
+import dev.skald.api.NotSent;
 import dev.skald.api.Refusal;
 import dev.skald.core.call.outgoing.BlockingWork;
 import dev.skald.core.call.outgoing.Outgoing;
@@ -38,6 +39,10 @@ final class AttemptHandle implements Attempt {
   private final Effect effect;
   private final int number;
   private final String trace;
+
+  /** Whether all that it asks for is a look-up. */
+  private final boolean onlyReads;
+
   private final AtomicLong stages = new AtomicLong();
 
   /** Its trail has the effect from the moment that this attempt asks for it. */
@@ -51,6 +56,9 @@ final class AttemptHandle implements Attempt {
 
   /** Whether the action has said that it can have no effect but that one. */
   private boolean effectIsAll;
+
+  /** Whether the action has failed with {@link NotSent}, which speaks for any client of its own. */
+  private boolean saidNotSent;
 
   private boolean askedLookUp;
 
@@ -73,6 +81,7 @@ final class AttemptHandle implements Attempt {
     effect = new Effect(flight.earlierInDoubt());
     number = call.history().attempts();
     trace = call.trace();
+    onlyReads = call.onlyReads();
   }
 
   /** Lets the action begin, now that the call's mark is durable. */
@@ -89,6 +98,11 @@ final class AttemptHandle implements Attempt {
   @SuppressWarnings("ReferenceEquality")
   synchronized void returned(CompletionStage<?> stage) {
     effectIsAll |= stage == effectStage;
+  }
+
+  /** The action's stage has failed. */
+  synchronized void failed(@Nullable Throwable cause) {
+    saidNotSent = !closed && cause instanceof NotSent;
   }
 
   /** The attempt has ended, so nothing more of it may begin. */
@@ -141,7 +155,9 @@ final class AttemptHandle implements Attempt {
   }
 
   synchronized boolean sentNothing() {
-    return !opened || (effectIsAll && effect.neverLeft());
+    return !opened
+        || ((effectIsAll || saidNotSent) && effect.neverLeft())
+        || (saidNotSent && effect.state() == EffectState.NONE);
   }
 
   synchronized boolean mayBeLetIn() {
@@ -168,7 +184,11 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public Http.Request asSent(Http.Request request) {
-    return Outgoing.changesNothing(request) ? unsaved(request) : repeats().preview(request, false);
+    return isLookUp(request) ? unsaved(request) : repeats().preview(request, false);
+  }
+
+  private boolean isLookUp(Http.Request request) {
+    return onlyReads || Outgoing.changesNothing(request);
   }
 
   private synchronized Repeats repeats() {
@@ -212,7 +232,7 @@ final class AttemptHandle implements Attempt {
   }
 
   private <T> CompletionStage<T> http(Http.Request request, Reader<T> reader, boolean ownReader) {
-    if (Outgoing.changesNothing(request)) {
+    if (isLookUp(request)) {
       return lookUp(request, reader);
     }
     SavedRequest fresh = repeats().describe(request, false);
@@ -222,6 +242,9 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public <T> CompletionStage<T> http(CompletionStage<Http.Request> request, Reader<T> reader) {
+    if (onlyReads) {
+      return request.thenCompose(ready -> lookUp(ready, reader));
+    }
     synchronized (this) {
       effectIsAll = true;
     }
@@ -251,13 +274,25 @@ final class AttemptHandle implements Attempt {
 
   @Override
   public <T> CompletionStage<T> blocking(Callable<T> work) {
-    return askForEffect("a blocking call", false, () -> block(work));
+    return blocking(work, false);
   }
 
-  private <T> CompletionStage<T> block(Callable<T> work) {
+  @Override
+  public <T> CompletionStage<T> blockingUnderKey(KeyedWork<T> work) {
+    String key = idempotencyKey();
+    return blocking(() -> work.call(key), true);
+  }
+
+  private <T> CompletionStage<T> blocking(Callable<T> work, boolean underKey) {
+    return onlyReads
+        ? fetch(work)
+        : askForEffect("a blocking call", false, () -> block(work, underKey));
+  }
+
+  private <T> CompletionStage<T> block(Callable<T> work, boolean underKey) {
     synchronized (this) {
       try {
-        repeats.admitBlocking();
+        repeats.admitBlocking(underKey, askedLookUp);
       } catch (Failure barred) {
         throw object(barred);
       }
@@ -305,7 +340,10 @@ final class AttemptHandle implements Attempt {
     requireOpen();
     Trail trail = repeats.trail();
     boolean asked = effect.state() != EffectState.NONE;
-    if (!asked && trail.hasEffect()) {
+    if (onlyReads) {
+      throw object(
+          failure("An ExternalRead can't hand over. Make all its look-ups in one attempt"));
+    } else if (!asked && trail.hasEffect()) {
       throw object(failure(SKIPPED.formatted("The action can't hand over")));
     } else if (trail.blocked() && trail.request() != null) {
       throw object(

@@ -179,6 +179,16 @@ public record Call(
             askedWait);
   }
 
+  /** Whether it was asked for as an {@code ExternalRead}. It stays one, whatever is deployed. */
+  public boolean onlyReads() {
+    return id.status() == CallKey.Status.ONLY_READS;
+  }
+
+  /** This read, less the mark of an attempt. */
+  Call unmarked() {
+    return history.inDoubt() ? with(history.dated(0), id, epoch, askedWait) : this;
+  }
+
   /** This call as one that only an operator may have sent, since a lost cluster may have. */
   Call withUnknownKey() {
     return with(id.with(CallKey.Status.MAY_HAVE_ANOTHER));
@@ -201,6 +211,9 @@ public record Call(
    * key.
    */
   Call foundNotApplied(Restores restores, long keySeenAt, long now) {
+    if (onlyReads()) {
+      return with(history);
+    }
     Call sure =
         with(
             history,

@@ -70,6 +70,9 @@ public final class Calls implements CallIntake {
 
     boolean isBeingUndone(Call step);
 
+    /** Whether it is a read that its saga has gone on without. */
+    boolean isAbandoned(Call call);
+
     /** These calls are about to end, so their owners may be drawn into the processor's cache. */
     default void warm(List<Call> calls) {}
 
@@ -281,7 +284,13 @@ public final class Calls implements CallIntake {
       outcomes.refused(calls, call, false, "a call with its name was already made", listener);
       return;
     }
-    String held = context.restores.whyHeld(call.epoch());
+    if (listener.isAbandoned(call)) {
+      calls.remove(slot);
+      outcomes.forget(call, Outcomes.isListed(slot.queue, call));
+      return;
+    }
+    Restores restores = context.restores;
+    String held = restores.whyHeld(call.onlyReads() ? restores.latest() : call.epoch());
     if (held != null && !ages.mayHaveAnotherKey(call)) {
       calls.remove(slot);
       outcomes.list(calls, CallQueue.FAILING, Outcomes.FOR_GOOD, call, held, listener);

@@ -141,7 +141,9 @@ final class CodeAttempt extends InFlightCall {
 
   /** Begins blocking work at once, with nothing saved. Any thread may call it. */
   <T> CompletionStage<T> beginBlocking(Callable<T> work) {
-    Callable<T> watched = open.thread(requireNonNull(sequel).blocking(work, loop));
+    String trace = code.call().trace();
+    Callable<T> traced = trace.isEmpty() ? work : loop.inTrace(trace, work);
+    Callable<T> watched = open.thread(requireNonNull(sequel).blocking(traced, loop));
     Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), watched);
     return open.stage(loop.blocking(code.service(), counted, timeLeft()));
   }
@@ -260,6 +262,8 @@ final class CodeAttempt extends InFlightCall {
     if (thrown == null) {
       // Now, since an answer that comes before the loop gets to the result is no part of it.
       attempt.gaveResult(code.call().purpose() == Call.Purpose.UNDO);
+    } else {
+      attempt.failed(Ending.unwrap(thrown));
     }
     Runnable task =
         () -> {

@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.api.NotSent;
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ enum EffectState {
   /** It has left, and the action has yet to hear of it. */
   OPEN,
 
-  /** It never left. */
+  /** It never left, or its blocking code has said so. */
   UNSENT,
 
   /** Its reader, or the blocking code, has returned. */
@@ -80,7 +81,7 @@ enum EffectState {
     if (thrown instanceof Refusal refusal) {
       return refusal.isKeyChecked() ? KEY_REFUSED : REFUSED;
     }
-    return thrown == null ? APPLIED : UNKNOWN;
+    return thrown == null ? APPLIED : thrown instanceof NotSent ? UNSENT : UNKNOWN;
   }
 
   static boolean turnsAway(int status) {

@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.api.NotSent;
 import dev.skald.api.RetryLater;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.port.NotSentException;
@@ -92,6 +93,7 @@ sealed interface Ending {
   /** {@code status} is that of a request's answer, unless it had none for that {@code cause}. */
   static boolean showsOverload(int status, @Nullable Throwable cause) {
     return cause instanceof NotSentException
+        || cause instanceof NotSent
         || cause instanceof TimeoutException
         || status == 429
         || status == 503;

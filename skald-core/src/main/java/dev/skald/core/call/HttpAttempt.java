@@ -55,8 +55,11 @@ final class HttpAttempt extends InFlightCall implements Attempt {
     Http.Request built =
         ((HttpAction<Object, Object>) decoded).request(code.service().instance(), this);
     request =
-        Outgoing.traced(
-            Outgoing.changesNothing(built) ? Outgoing.encoded(built) : save(built), call().trace());
+        Outgoing.traced(isLookUp(built) ? Outgoing.encoded(built) : save(built), call().trace());
+  }
+
+  private boolean isLookUp(Http.Request built) {
+    return call().onlyReads() || Outgoing.changesNothing(built);
   }
 
   private Http.Request save(Http.Request built) throws Failure {
@@ -117,7 +120,7 @@ final class HttpAttempt extends InFlightCall implements Attempt {
     } catch (Refusal | RuntimeException notApplied) {
       return failure(requireNonNull(Ending.unwrap(notApplied)));
     }
-    if (!EffectState.maySucceed(status) && !Outgoing.changesNothing(requireNonNull(request))) {
+    if (!EffectState.maySucceed(status) && !isLookUp(requireNonNull(request))) {
       return failure(response.retryLater());
     }
     return new Ending.Applied(code.encodeResult(result));
@@ -181,7 +184,7 @@ final class HttpAttempt extends InFlightCall implements Attempt {
 
   @Override
   public Http.Request asSent(Http.Request built) {
-    return Outgoing.changesNothing(built)
+    return isLookUp(built)
         ? Outgoing.traced(Outgoing.encoded(built), call().trace())
         : repeats.preview(built, true);
   }

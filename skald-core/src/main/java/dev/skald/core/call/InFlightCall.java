@@ -105,7 +105,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
     weight = choice.call().weight();
     before = CallState.of(choice.call().history());
     earlierRequests = choice.call().history().trail().requests();
-    restored = home.context.restores.doubts(call.epoch());
+    restored = home.context.restores.doubts(call.epoch()) && !call.onlyReads();
     untried = choice.queue().holdsOnlyUntried();
     input =
         UserCode.inputOf(
@@ -385,10 +385,12 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
       note(repeats().with(trail()).turnedAway(requestsInDoubt()));
     }
     if (cause instanceof Refusal refusal) {
+      String doubt = call.onlyReads() ? null : doubtOf(refusal);
       return new Ending.Refused(
-          Failure.shorten(refusal.getMessage()), refusal.isKeyChecked(), doubtOf(refusal));
+          Failure.shorten(refusal.getMessage()), refusal.isKeyChecked(), doubt);
     }
-    return Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt() && sentNothing());
+    boolean harmless = call.onlyReads() || sentNothing();
+    return Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt() && harmless);
   }
 
   /** Why that refusal does not settle the call, or null if nothing of the call can stand. */

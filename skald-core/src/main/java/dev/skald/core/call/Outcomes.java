@@ -52,6 +52,10 @@ final class Outcomes {
     History history = call.history();
     boolean listed = isListed(flight.slot().queue, call);
     ending.transition().requireFrom(flight.before);
+    if (listener.isAbandoned(call)) {
+      forget(call, listed);
+      return;
+    }
     switch (ending) {
       case Ending.Applied applied -> applied(calls, call, listed, applied.result(), listener);
       case Ending.HandedOver handed -> handOver(calls, call, listed, handed.successor(), listener);
@@ -202,7 +206,9 @@ final class Outcomes {
             .formatted(
                 history.attempts(),
                 history.attempts() == 1 ? "" : "s",
-                history.inDoubt() ? "its outcome is unknown" : "was never sent",
+                history.inDoubt()
+                    ? "its outcome is unknown"
+                    : call.onlyReads() ? "has no answer" : "was never sent",
                 history.lastFailure().isEmpty() ? "" : ": " + history.lastFailure());
     list(calls, CallQueue.PARKED, FOR_GOOD, call, reason, listener);
     if (history.attemptsGranted() == 0) { // Otherwise it has given up before, and said so.
@@ -224,6 +230,7 @@ final class Outcomes {
   private void listIfInDoubt(String service, Call call, boolean stands) {
     if (call.purpose() != Call.Purpose.ACTION
         || !context.restores.doubts(call.epoch())
+        || call.onlyReads()
         || call.id().status() == CallKey.Status.NAME_TAKEN) {
       return;
     }

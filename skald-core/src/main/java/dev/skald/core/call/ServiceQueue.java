@@ -258,7 +258,8 @@ final class ServiceQueue implements Row {
   }
 
   private @Nullable Slot ifUnsent(Slot slot) {
-    return get(slot).history().mayBeDropped() ? slot : null;
+    Call call = slot.call.onlyReads() ? slot.call : get(slot); // A marked read may be in flight.
+    return call.history().mayBeDropped() ? slot : null;
   }
 
   Slot slotOf(Key row) {
@@ -283,7 +284,10 @@ final class ServiceQueue implements Row {
 
   /** A cluster that was lost may have made it, whatever was stored. */
   Call get(Slot slot) {
-    return slot.call.doubtedSince(context.restores.doubtedSince(slot.call.epoch()));
+    Call call = slot.call;
+    return call.onlyReads()
+        ? call.unmarked()
+        : call.doubtedSince(context.restores.doubtedSince(call.epoch()));
   }
 
   KeyPolicy keys() {

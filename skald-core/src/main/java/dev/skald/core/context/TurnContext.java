@@ -1,14 +1,19 @@
 package dev.skald.core.context;
 
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.port.Observer;
 import dev.skald.core.usercode.Pauses;
 import dev.skald.core.usercode.SlowCode;
 import dev.skald.core.usercode.UserCode;
+import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
+import dev.skald.model.catalog.ServiceModel;
 import dev.skald.model.deploy.Agreement;
+import dev.skald.model.wire.Format;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link BatchContext} with the application added, which is all that objects and sagas are given.
@@ -67,5 +72,14 @@ public sealed class TurnContext extends BatchContext permits Context {
     if (!trace.isEmpty()) {
       afterEventualCommit(() -> observer.span(trace, name, address.toString(), outcome, from, to));
     }
+  }
+
+  /** The key of a call to that action if it only reads, and the cluster can store that. */
+  public @Nullable CallKey keyIfRead(String service, String action) {
+    ServiceModel model = catalog.service(service);
+    ActionModel called = model == null ? null : model.action(action);
+    return called != null && called.onlyReads() && rows.writes(Format.V6)
+        ? names.ofUnnamedCall().with(CallKey.Status.ONLY_READS)
+        : null;
   }
 }

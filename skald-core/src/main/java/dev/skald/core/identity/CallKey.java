@@ -21,7 +21,9 @@ public record CallKey(int high, long low, int suffix, Status status, long seenAt
     /** A cluster that was lost may have made this call under a key that nobody knows. */
     MAY_HAVE_ANOTHER,
     /** Another call has had its name, so it is to be refused. */
-    NAME_TAKEN
+    NAME_TAKEN,
+    /** The call only reads, so no key matters and nothing puts it in doubt. Since format 6. */
+    ONLY_READS
   }
 
   private static final Status[] STATUSES = Status.values();

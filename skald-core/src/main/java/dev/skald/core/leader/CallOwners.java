@@ -26,7 +26,7 @@ final class CallOwners implements Calls.Listener {
 
   @Override
   public void applied(String service, Call call, byte[] result) {
-    if (call.purpose() != Call.Purpose.ACTION) {
+    if (isAwaitedBySaga(call)) {
       sagas.callApplied(call, result);
     } else if (call.replyTo() != null) {
       objects.deliver(call.replyTo().done(new Address("service", service), result));
@@ -35,7 +35,7 @@ final class CallOwners implements Calls.Listener {
 
   @Override
   public void refused(String service, Call call, String reason) {
-    if (call.purpose() != Call.Purpose.ACTION) {
+    if (isAwaitedBySaga(call)) {
       sagas.callRefused(call, reason);
     } else if (call.replyTo() != null) {
       objects.deliver(call.replyTo().refused(new Address("service", service), reason));
@@ -51,22 +51,33 @@ final class CallOwners implements Calls.Listener {
 
   @Override
   public void unsent(Call step, long ticket) {
-    sagas.callUnsent(step, ticket);
+    if (!isAbandoned(step)) {
+      sagas.callUnsent(step, ticket);
+    }
   }
 
   @Override
   public long deadline(Call step) {
-    return sagas.deadline(step.owner(), step.key().branch());
+    return isAbandoned(step) ? 0 : sagas.deadline(step.owner(), step.key().branch());
   }
 
   @Override
   public boolean isBeingUndone(Call step) {
-    return sagas.isBeingUndone(step.owner());
+    return isAbandoned(step) || sagas.isBeingUndone(step.owner());
+  }
+
+  @Override
+  public boolean isAbandoned(Call call) {
+    return call.onlyReads() && call.purpose() == Call.Purpose.STEP && !sagas.awaits(call);
+  }
+
+  private boolean isAwaitedBySaga(Call call) {
+    return call.purpose() != Call.Purpose.ACTION && !isAbandoned(call);
   }
 
   @Override
   public void resolved(Call call, String finding) {
-    if (call.purpose() != Call.Purpose.ACTION) {
+    if (isAwaitedBySaga(call)) {
       sagas.callResolved(call, finding);
     }
   }
@@ -78,7 +89,7 @@ final class CallOwners implements Calls.Listener {
 
   @Override
   public void stalled(Call call, String reason) {
-    if (call.purpose() != Call.Purpose.ACTION) {
+    if (isAwaitedBySaga(call)) {
       sagas.callStalled(call, reason);
     }
   }

@@ -298,10 +298,13 @@ final class Turns {
 
   private Call callOf(Address object, Effect.Invoke invoke) {
     String name = invoke.name();
-    CallKey id =
-        name == null
-            ? context.names.ofUnnamedCall()
-            : context.names.takeForCall(object, invoke.service(), invoke.action(), name);
+    CallKey id = context.keyIfRead(invoke.service(), invoke.action());
+    if (id == null) {
+      id =
+          name == null
+              ? context.names.ofUnnamedCall()
+              : context.names.takeForCall(object, invoke.service(), invoke.action(), name);
+    }
     return Call.of(
         object,
         new StepKey(context.loop.random().nextLong(), 0),

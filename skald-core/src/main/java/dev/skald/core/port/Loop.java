@@ -106,6 +106,11 @@ public interface Loop extends Executor {
   /** Runs blocking code off the loop, and interrupts it at the time-out. */
   <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis);
 
+  /** Gives {@code work} that runs with that {@code TraceContext} as its thread's current span. */
+  default <T> Callable<T> inTrace(String trace, Callable<T> work) {
+    return work;
+  }
+
   /** Gives what tells any other thread whether this one has called {@code System.exit}. */
   default BooleanSupplier watchForExit() {
     return () -> false;

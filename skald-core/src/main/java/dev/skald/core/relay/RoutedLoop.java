@@ -115,6 +115,11 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
   }
 
   @Override
+  public <T> Callable<T> inTrace(String trace, Callable<T> work) {
+    return loop.inTrace(trace, work);
+  }
+
+  @Override
   public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
     return loop.blocking(service, work, timeoutMillis);
   }

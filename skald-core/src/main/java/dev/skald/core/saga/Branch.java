@@ -50,12 +50,21 @@ final class Branch {
   /** Added to the kind of a branch that has a {@link Try}. */
   private static final int HAS_TRY = 0x80;
 
+  /** Added to that of a branch that {@link #onlyReads}. */
+  private static final int ONLY_READS = 0x40;
+
   final int step;
   final int stage;
   final Kind kind;
 
   /** The object; or the name of a service, of a child's type or "signal", with an empty key. */
   final Address target;
+
+  /**
+   * Whether it is a read before the point of no return, which its saga need neither undo nor wait
+   * for. Until it ends, its detail holds any default. Since format 6.
+   */
+  boolean onlyReads;
 
   State state = State.PENDING;
   boolean hasDetail;
@@ -91,10 +100,12 @@ final class Branch {
     int step = in.varint();
     int stage = in.varint();
     int tagged = in.u8();
-    if ((tagged & ~HAS_TRY) >= KINDS.length) {
+    int kind = tagged & ~(HAS_TRY | ONLY_READS);
+    if (kind >= KINDS.length) {
       throw new MalformedException("no branch has the kind " + tagged);
     }
-    Branch branch = new Branch(step, stage, KINDS[tagged & ~HAS_TRY], Address.read(in));
+    Branch branch = new Branch(step, stage, KINDS[kind], Address.read(in));
+    branch.onlyReads = (tagged & ONLY_READS) != 0;
     branch.readState(in);
     branch.failures = in.varint();
     branch.stall = in.string();
@@ -103,8 +114,8 @@ final class Branch {
   }
 
   void writeTo(Output out) {
-    target.writeTo(
-        out.varint(step).varint(stage).u8(kind.ordinal() | (attempt != null ? HAS_TRY : 0)));
+    int flags = (attempt != null ? HAS_TRY : 0) | (onlyReads ? ONLY_READS : 0);
+    target.writeTo(out.varint(step).varint(stage).u8(kind.ordinal() | flags));
     writeState(out).varint(failures).string(stall);
     if (attempt != null) {
       attempt.writeTo(out);
@@ -149,6 +160,10 @@ final class Branch {
   /** Of a saga that is going forward. A try that was refused is closed, and needs nothing more. */
   boolean isSettled() {
     return state == State.APPLIED || state == State.CLOSED;
+  }
+
+  boolean awaitsReadWithDefault() {
+    return onlyReads && hasDetail && state == State.PENDING;
   }
 
   boolean awaitsReply() {

@@ -66,6 +66,9 @@ final class Forecaster {
       if (entry.kind().waits()) {
         break;
       }
+      if (entry.options().byDefault().isPresent()) {
+        continue; // The saga can do without that service.
+      }
       long own = entry.options().limit().toMillis();
       long limit = own == 0 ? outerLimit : Math.min(own, outerLimit);
       try {

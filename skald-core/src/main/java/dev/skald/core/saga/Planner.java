@@ -10,6 +10,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Result;
 import dev.skald.api.StepOptions;
 import dev.skald.api.Work;
+import dev.skald.core.call.Call;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.port.DamagedException;
@@ -34,6 +35,7 @@ import dev.skald.model.value.NoResult;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,8 +59,14 @@ final class Planner {
    * A branch that is about to start, with its message.
    *
    * @param callName what its action declares, if it is one of a step's several calls
+   * @param byDefault a read's default result, or no bytes
    */
-  record Piece(Branch branch, String name, byte[] body, @Nullable String callName) {}
+  record Piece(
+      Branch branch, String name, byte[] body, @Nullable String callName, byte[] byDefault) {
+    Piece(Branch branch, String name, byte[] body, @Nullable String callName) {
+      this(branch, name, body, callName, Bytes.EMPTY);
+    }
+  }
 
   private final TurnContext context;
   private final Catalog catalog;
@@ -196,7 +204,7 @@ final class Planner {
         stageOf(saga),
         () -> {
           Object work = next.work().apply(inputOf(saga, model), done, refusal);
-          Piece piece = piece(step, model.step(step), work);
+          Piece piece = piece(model, step, work);
           checkLimits(saga, List.of(piece));
           requireStaying(saga, List.of(piece));
           return piece;
@@ -331,7 +339,7 @@ final class Planner {
       return pieces;
     }
     for (Object work : all) {
-      pieces.add(entry.kind().waits() ? wait(step, entry) : piece(step, entry, work));
+      pieces.add(entry.kind().waits() ? wait(step, entry) : piece(model, step, work));
     }
     for (int i = first; i < pieces.size(); i++) {
       if (pieces.get(i).callName() != null) {
@@ -380,7 +388,8 @@ final class Planner {
     return work instanceof FinalWork.OnObject<?> message ? message : null;
   }
 
-  private Piece piece(int step, Plan.Entry<Object> entry, Object work) throws Failure {
+  private Piece piece(SagaModel model, int step, Object work) throws Failure {
+    Plan.Entry<Object> entry = model.step(step);
     int stage = entry.stage();
     FinalWork.OnObject<?> addressed = addressed(work);
     if (addressed != null) {
@@ -405,11 +414,20 @@ final class Planner {
     if (callName != null) {
       checkKey("A call's name", callName);
     }
-    return new Piece(
-        new Branch(step, stage, Branch.Kind.CALL, new Address(action.service(), "")),
-        action.name(),
-        encode(action.codec(), work),
-        callName);
+    Branch branch = new Branch(step, stage, Branch.Kind.CALL, new Address(action.service(), ""));
+    branch.onlyReads = action.onlyReads() && stage < model.saga().firstFinalStage();
+    byte[] byDefault = branch.onlyReads ? defaultOf(entry, action) : Bytes.EMPTY;
+    return new Piece(branch, action.name(), encode(action.codec(), work), callName, byDefault);
+  }
+
+  private byte[] defaultOf(Plan.Entry<Object> step, ActionModel read) throws Failure {
+    if (!context.agreement().writes(Format.V6)) {
+      throw Failure.duringDeploy("a read must wait until every node has been upgraded");
+    }
+    Object value = step.options().byDefault().orElse(null);
+    return value == null
+        ? Bytes.EMPTY
+        : Failure.checkSize("a default", read.resultCodec().toStore(value), Call.MAX_RESULT);
   }
 
   private static void checkKey(String what, String key) throws Failure {
@@ -576,6 +594,15 @@ final class Planner {
 
     private boolean fellBack(int step) {
       String own = pastStep(step).name();
+      for (int i = 0; i < saga.branches.size(); i++) {
+        Branch branch = saga.branches.get(i);
+        if (branch.step == step
+            && branch.onlyReads
+            && branch.hasDetail
+            && detailOf(saga, i).isDefault()) {
+          return true;
+        }
+      }
       return Stream.concat(pagedOut(saga).map(FinalPages.Applied::branch), saga.branches.stream())
           .anyMatch(
               branch ->

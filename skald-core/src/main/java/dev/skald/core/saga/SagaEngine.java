@@ -570,6 +570,12 @@ public final class SagaEngine {
     store.saveProgress(saga);
   }
 
+  /** Whether the saga that made that call still waits for its end. */
+  public boolean awaits(Call step) {
+    SagaRow saga = store.sender(step.owner(), step.key());
+    return saga != null && saga.branches.get(step.key().branch()).state == Branch.State.PENDING;
+  }
+
   public boolean isBeingUndone(Address address) {
     return running(address).status == SagaRow.Status.COMPENSATING;
   }

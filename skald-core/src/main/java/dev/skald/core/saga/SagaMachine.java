@@ -113,6 +113,10 @@ final class SagaMachine {
     Branch branch = saga.branches.get(index);
     if (branch.state == Branch.State.PENDING) {
       catchUp(saga);
+      if (branch.state == Branch.State.APPLIED) {
+        proceed(saga); // It is a read whose default fell due first.
+        return;
+      }
     }
     if (branch.state == Branch.State.PENDING
         && saga.status != SagaRow.Status.COMPENSATING
@@ -339,8 +343,11 @@ final class SagaMachine {
     if (earliest != 0) {
       saga.postponeTo(earliest);
     }
-    for (Branch branch : saga.branches) {
-      if (branch.limitAt() <= context.passed()) {
+    for (int i = 0; i < saga.branches.size(); i++) {
+      Branch branch = saga.branches.get(i);
+      if (branch.limitAt() <= context.passed() && branch.awaitsReadWithDefault()) {
+        abandon(saga, i, Branch.State.APPLIED, "its time has passed, so it takes its default");
+      } else if (branch.limitAt() <= context.passed()) {
         decideToUndo(
             saga,
             planner.workName(saga, branch),
@@ -359,6 +366,14 @@ final class SagaMachine {
     if (saga.status == SagaRow.Status.RUNNING && saga.deadline() <= context.passed()) {
       reachDeadline(saga);
     }
+  }
+
+  /** Goes on without a read. If that is in flight, its end finds that nobody waits for it. */
+  private void abandon(SagaRow saga, int index, Branch.State next, String why) {
+    Branch read = saga.branches.get(index);
+    calls.drop(read.target.type(), read.time, saga.keyOf(index));
+    read.settle(next);
+    journal.branch(saga, index, Entry.Verdict.DROPPED, why.getBytes(UTF_8));
   }
 
   /**
@@ -726,6 +741,11 @@ final class SagaMachine {
       }
       case CALL -> {
         Call.Purpose purpose = finishing ? finalPurpose(branch) : Call.Purpose.STEP;
+        CallKey key = keyOf(saga, model, piece);
+        if (piece.byDefault().length > 0) {
+          store.putDetail(
+              saga, index, new SagaStore.Detail(piece.name(), Bytes.EMPTY, piece.byDefault(), key));
+        }
         branch.time =
             calls.add(
                 branch.target.type(),
@@ -737,7 +757,7 @@ final class SagaMachine {
                         piece.body(),
                         Bytes.EMPTY,
                         null,
-                        keyOf(saga, model, piece),
+                        key,
                         saga.epoch)
                     .traced(saga.trace),
                 since);
@@ -763,8 +783,11 @@ final class SagaMachine {
     Plan.Entry<Object> step = model.step(call.branch().step);
     String name = call.callName();
     boolean only = step.kind() != Plan.Kind.EACH;
-    CallKey key;
-    if (only) {
+    boolean mayRead = call.branch().onlyReads || saga.status == SagaRow.Status.FINISHING;
+    CallKey key = mayRead ? context.keyIfRead(call.branch().target.type(), call.name()) : null;
+    if (key != null) {
+      return key;
+    } else if (only) {
       key = context.names.ofOnlyCall(saga.address, planner.tryName(saga, call.branch()));
     } else if (name != null) {
       key =
@@ -825,8 +848,10 @@ final class SagaMachine {
       sendUndo(saga, index);
     } else if (branch.kind == Branch.Kind.CHILDREN) {
       family.undo(saga, index);
-    } else if (branch.isWait()) {
+    } else if (branch.isWait() || (branch.onlyReads && branch.state == Branch.State.APPLIED)) {
       branch.settle(Branch.State.CLOSED);
+    } else if (branch.onlyReads) {
+      abandon(saga, index, Branch.State.CLOSED, "");
     } else if (branch.state == Branch.State.APPLIED) {
       SagaStore.Detail detail = store.detail(saga, index);
       calls.add(

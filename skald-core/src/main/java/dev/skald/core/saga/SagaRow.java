@@ -382,6 +382,7 @@ final class SagaRow implements Row {
             branch ->
                 branch.state == Branch.State.PENDING
                     && branch.kind == Branch.Kind.CALL
+                    && !branch.onlyReads
                     && !branch.stall.isEmpty());
   }
 

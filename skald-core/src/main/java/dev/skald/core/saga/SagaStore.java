@@ -71,6 +71,11 @@ final class SagaStore {
       this(name, body, result, null);
     }
 
+    /** Of a read. One that has ended keeps its action. */
+    boolean isDefault() {
+      return body.length == 0;
+    }
+
     static Detail read(Input in) {
       boolean keyed = in.duplicate().u8() == KEYED;
       in.skip(keyed ? 1 : 0);

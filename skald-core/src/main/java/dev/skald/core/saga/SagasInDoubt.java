@@ -5,6 +5,7 @@ import dev.skald.api.Plan;
 import dev.skald.api.StepOptions;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.identity.CallKey;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
@@ -114,7 +115,8 @@ final class SagasInDoubt {
         && saga.parent == null
         && saga.status == SagaRow.Status.RUNNING
         && (saga.stages == plan.saga().firstFinalStage() || saga.stages == plan.stages())
-        && saga.branches.stream().anyMatch(branch -> branch.kind != Branch.Kind.OBJECT)
+        && saga.branches.stream()
+            .anyMatch(branch -> branch.kind != Branch.Kind.OBJECT && !branch.onlyReads)
         && !saga.address.equals(allowed)
         && decisionOf(saga) == null) {
       PossibleCalls calls = madeBy(saga, true);
@@ -273,7 +275,9 @@ final class SagasInDoubt {
 
   private void addMade(
       SagaRow saga, Branch branch, SagaStore.@Nullable Detail detail, PossibleCalls calls) {
-    if (detail != null && detail.callKey() != null) {
+    if (detail != null
+        && detail.callKey() != null
+        && detail.callKey().status() != CallKey.Status.ONLY_READS) {
       calls.addMade(
           planner.tryName(saga, branch), detail.callKey(), branch.state == Branch.State.APPLIED);
     }

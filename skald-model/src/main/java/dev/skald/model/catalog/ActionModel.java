@@ -1,5 +1,6 @@
 package dev.skald.model.catalog;
 
+import dev.skald.api.ExternalRead;
 import dev.skald.model.json.Codec;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnreadableException;
@@ -16,6 +17,11 @@ public record ActionModel(
 
   /** A null with a space after it, which a journal still shows as null. */
   private static final byte[] GIVEN_NULL = new Output(8).raw(NULL).u8(' ').toBytes();
+
+  /** Whether it declares that it changes nothing. */
+  public boolean onlyReads() {
+    return ExternalRead.class.isAssignableFrom(type);
+  }
 
   public boolean hasResult() {
     return !resultCodec.type().hasRawClass(Void.class);

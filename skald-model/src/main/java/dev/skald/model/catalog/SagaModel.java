@@ -208,14 +208,14 @@ public final class SagaModel {
     return step(step).options().laterTries().get(number - 1);
   }
 
-  /** The least of its deadline and its steps' time limits. */
+  /** The least of its deadline and the time limits that would undo it. */
   public long tightestMillis() {
     return tightestMillis;
   }
 
   private static long tightestOf(Saga<?, ?> saga, long bound) {
     for (Plan.Entry<?> step : saga.steps()) {
-      if (!step.options().limit().isZero()) {
+      if (!step.options().limit().isZero() && step.options().byDefault().isEmpty()) {
         bound = Math.min(bound, step.options().limit().toMillis());
       }
       if (step.work() instanceof Children<?> children) {

@@ -1,6 +1,8 @@
 package dev.skald.model.catalog;
 
 import dev.skald.api.Action;
+import dev.skald.api.ExternalRead;
+import dev.skald.api.ExternalStep;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Service;
 import dev.skald.model.json.Json;
@@ -30,6 +32,11 @@ public final class ServiceModel {
       if (overridesRun(type)) {
         throw new IllegalArgumentException(
             type.getName() + " is an HttpAction, so it must not have a run method");
+      }
+      if (ExternalRead.class.isAssignableFrom(type) && ExternalStep.class.isAssignableFrom(type)) {
+        throw new IllegalArgumentException(
+            type.getName()
+                + " is an ExternalRead, which has no undo, so it can't be an ExternalStep");
       }
       ActionModel action =
           new ActionModel(
@@ -72,7 +79,8 @@ public final class ServiceModel {
 
   /** What the application must add to this service's declaration, if anything. */
   public Optional<String> missingDeclaration() {
-    return service.keys().lifetime() != null
+    boolean onlyReads = !actions.isEmpty() && actions().stream().allMatch(ActionModel::onlyReads);
+    return service.keys().lifetime() != null || onlyReads
         ? Optional.empty()
         : Optional.of(
             "Service "

@@ -77,14 +77,17 @@ public final class Tracing implements Observer, AutoCloseable {
     return exporter.setEndpoint(address).build();
   }
 
+  /** OpenTelemetry's form of a {@link TraceContext#text}. */
+  public static Context contextOf(String trace) {
+    return W3CTraceContextPropagator.getInstance()
+        .extract(Context.root(), TraceContext.fromText(trace), HEADERS);
+  }
+
   @Override
   public void span(String trace, String name, String address, String outcome, long from, long to) {
-    Context parent =
-        W3CTraceContextPropagator.getInstance()
-            .extract(Context.root(), TraceContext.fromText(trace), HEADERS);
     tracer
         .spanBuilder(name)
-        .setParent(parent)
+        .setParent(contextOf(trace))
         .setStartTimestamp(from, TimeUnit.MILLISECONDS)
         .setAttribute("skald.address", address)
         .setAttribute("skald.outcome", outcome)

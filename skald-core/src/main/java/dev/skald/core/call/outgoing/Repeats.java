@@ -83,8 +83,13 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
     return new BlockingWork(BlockingWork.ONE.code(), Scope.accountOf(keys));
   }
 
-  /** Returns if the action may make a blocking call. */
-  public void admitBlocking() throws Failure {
+  /**
+   * Returns if the action may make a blocking call.
+   *
+   * @param underKey whether that is declared to run under the action's key
+   * @param lookedUp as for {@link #admit}
+   */
+  public void admitBlocking(boolean underKey, boolean lookedUp) throws Failure {
     if (trail.request() != null) {
       throw new Failure(ResultCode.FAILED, secondEffect("a blocking call"));
     }
@@ -92,9 +97,10 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
     if (account != Scope.NO_ACCOUNT && account != Scope.accountOf(keys)) {
       throw mayBeAnotherAccount("declared account");
     }
-    if (restored && !trail.blocked()) {
+    if (restored && !trail.blocked() && (!underKey || lookedUp)) {
+      String why = underKey ? "follows a look-up" : "chooses its own keys";
       throw new Failure(
-          ResultCode.FAILED, "Its blocking code chooses its own keys, so " + Restores.KEY_UNKNOWN);
+          ResultCode.FAILED, "Its blocking code " + why + ", so " + Restores.KEY_UNKNOWN);
     }
   }
 

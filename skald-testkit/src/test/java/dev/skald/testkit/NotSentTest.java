@@ -1,0 +1,177 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.App;
+import dev.skald.api.Attempt;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.Http;
+import dev.skald.api.NotSent;
+import dev.skald.api.Refusal;
+import dev.skald.api.Saga;
+import dev.skald.api.Service;
+import java.net.ConnectException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An action declares that a failure of its own library has sent nothing. */
+class NotSentTest {
+  record Bank(Function<Attempt, CompletionStage<String>> code, List<String> refunds) {
+    record Pay() implements ExternalStep<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        return bank.code.apply(attempt);
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, String charge, Attempt attempt) {
+        return attempt.blocking(() -> bank.refunds.add(charge));
+      }
+    }
+  }
+
+  private static final Saga<Boolean, String> SALE =
+      Saga.of(
+          "sale",
+          Boolean.class,
+          plan -> plan.deadline(Duration.ofSeconds(10)).step("pay", (in, done) -> new Bank.Pay()));
+
+  private final List<String> refunds = new ArrayList<>();
+  private boolean down = true;
+  private int tries;
+
+  enum Spelling {
+    BLOCKING,
+    UNDER_KEY,
+    MAPPED,
+    IN_A_LOGIN,
+    FROM_RUN,
+    BY_ITS_OWN_CLIENT
+  }
+
+  private String charge() {
+    tries++;
+    if (down) {
+      throw new NotSent(new ConnectException("Connection refused"));
+    }
+    return "ch_1";
+  }
+
+  private CompletionStage<String> charge(Spelling spelling, Attempt attempt) {
+    return switch (spelling) {
+      case BLOCKING -> attempt.blocking(this::charge);
+      case UNDER_KEY -> attempt.blockingUnderKey(key -> charge());
+      case MAPPED -> attempt.blocking(this::charge).thenApply(String::strip);
+      case IN_A_LOGIN -> attempt.fetch(this::charge).thenCompose(id -> attempt.blocking(() -> id));
+      case FROM_RUN -> CompletableFuture.completedStage(charge());
+      case BY_ITS_OWN_CLIENT -> CompletableFuture.supplyAsync(this::charge, Runnable::run);
+    };
+  }
+
+  private Sim shop(Function<Attempt, CompletionStage<String>> code) {
+    Service<Bank> bank = Service.of("bank", Bank.class, new Bank(code, refunds));
+    return Sim.of(App.named("shop").saga(SALE).service(bank.withKeyLifetime(Duration.ofDays(1))));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSagaThatTimesOutInAnOutageChargesNobodyAfterIt(Spelling spelling) {
+    Sim sim = shop(attempt -> charge(spelling, attempt));
+    SagaRun<String> sale = sim.start(SALE, "s", true);
+    sim.advance(Duration.ofSeconds(9));
+    assertThat(sale.stalled()).get().asString().contains("nothing was sent", "Connection refused");
+
+    sim.advance(Duration.ofSeconds(2));
+    assertThat(sale.status()).isEqualTo(SagaRun.Status.COMPENSATED);
+
+    int triesInOutage = tries;
+    down = false;
+    sim.advance(Duration.ofMinutes(1));
+    assertThat(tries).isEqualTo(triesInOutage).isGreaterThan(3);
+    assertThat(refunds).isEmpty();
+    assertThat(sim.stalled()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneThatOutlastsTheOutageCompletes(Spelling spelling) {
+    Sim sim = shop(attempt -> charge(spelling, attempt));
+    SagaRun<String> sale = sim.start(SALE, "s", true);
+    sim.advance(Duration.ofSeconds(2));
+    down = false;
+
+    assertThat(sale.result(String.class)).isEqualTo("ch_1");
+  }
+
+  @Test
+  void aPlainRefusalIsThenBelieved() {
+    Sim sim =
+        shop(
+            attempt ->
+                attempt.blocking(
+                    () -> {
+                      down = tries < 2;
+                      charge();
+                      throw new Refusal("no such card");
+                    }));
+    SagaRun<String> sale = sim.start(SALE, "s", true);
+    sale.await();
+
+    assertThat(sale.reason()).isEqualTo("no such card");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BLOCKING", "FROM_RUN"})
+  void anEarlierAttemptsDoubtStays(Spelling later) {
+    Sim sim =
+        shop(
+            attempt -> {
+              if (attempt.number() > 1) {
+                return down ? charge(later, attempt) : attempt.blocking(this::charge);
+              }
+              return attempt.blocking(
+                  () -> {
+                    throw new SocketTimeoutException("Read timed out");
+                  });
+            });
+
+    assertThatItIsSettledAndRefunded(sim);
+  }
+
+  @Test
+  void itIsNotBelievedOnceBlockingWorkHasFailedOtherwise() {
+    assertThatItIsSettledAndRefunded(
+        shop(
+            attempt ->
+                attempt
+                    .blocking(() -> down ? List.<String>of().getFirst() : "ch_1")
+                    .exceptionally(failure -> charge())));
+  }
+
+  @Test
+  void norOnceARequestHasLeft() {
+    Http.Request request = Http.post(URI.create("http://bank.test/"), "card");
+    assertThatItIsSettledAndRefunded(
+        shop(attempt -> attempt.http(request, answer -> charge()))
+            .serve("bank.test", sent -> FakeResponse.status(200)));
+  }
+
+  private void assertThatItIsSettledAndRefunded(Sim sim) {
+    SagaRun<String> sale = sim.start(SALE, "s", true);
+    sim.advance(Duration.ofMinutes(1));
+    assertThat(sale.status()).isEqualTo(SagaRun.Status.COMPENSATING);
+
+    down = false;
+    assertThat(sale.await()).isEqualTo(SagaRun.Status.COMPENSATED);
+    assertThat(refunds).contains("ch_1");
+  }
+}
