@@ -208,11 +208,10 @@ public final class BackupCommand extends FolderCommand {
           "the backup holds no code, since what the nodes run was not found in %s. To restore it, give the code with --classpath"
               .formatted(dir.resolve("lib")));
     }
+    int copies = cluster.nodes().size() == 1 ? 1 : directory.list().replicas();
     BackupStore.Origin origin =
         settingsKey.seal(
-            Origins.save(cluster, code, folder).keeping(directory.list().replicas()),
-            this::say,
-            this::warn);
+            Origins.save(cluster, code, folder).keeping(copies), this::say, this::warn);
     lacksSettings = origin.sealed() != null && origin.sealed().values().isEmpty();
     return new Copied(
         cut, new BackupStore.Contents(format, origin, copy(cut, client, folder), founding));

@@ -8,7 +8,6 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** One kind of action, of the service with that name. */
 public record ActionModel(
@@ -43,7 +42,7 @@ public record ActionModel(
    *
    * @throws UnreadableException if that may stand for no result at all
    */
-  public @Nullable Object readKept(byte[] stored) {
+  public Object readKept(byte[] stored) {
     if (Arrays.equals(stored, GIVEN_NULL)) {
       return resultCodec.fromStore(NULL);
     } else if (isNull(stored) && hasResult() && !resultCodec.type().hasRawClass(Optional.class)) {
