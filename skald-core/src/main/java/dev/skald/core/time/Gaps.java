@@ -29,6 +29,8 @@ public record Gaps(boolean closed, List<Gap> all) implements Row {
   private static final int MOST = 32;
 
   /**
+   * One stretch of such dates.
+   *
    * @param from the first date that is not trusted
    * @param to the first that is trusted again
    * @param end a time by which all that has such a date had begun
