@@ -56,10 +56,10 @@ public record ClusterSpec(
     return new ClusterSpec(launcher, parent, nodes, port, cpus, relayed, keep, initOptions, java);
   }
 
-  /** So many nodes on any cores, which reach each other through a {@link Network}. */
+  /** So many nodes, which reach each other through a {@link Network}. */
   public ClusterSpec relayed(int count) {
     return new ClusterSpec(
-        launcher, parent, count, port, List.of(), true, keep, initOptions, javaOptions);
+        launcher, parent, count, port, cpus, true, keep, initOptions, javaOptions);
   }
 
   /** With so many routers, which are numbered after the other nodes. */
