@@ -38,7 +38,9 @@ final class Peak {
     HOST_DIES,
     ROUTER_DIES,
     /** Three hosts that replicate together become three times slower. */
-    TRIO_SLOWS
+    TRIO_SLOWS,
+    /** Likewise, one router. */
+    ROUTER_SLOWS
   }
 
   /** A write costs its sender about 35 µs, and the network's and the reader's shares count too. */
@@ -106,6 +108,7 @@ final class Peak {
     switch (mishap) {
       case HOST_DIES -> cluster.node(site.hosts() / 2).losePower();
       case ROUTER_DIES -> site.routersOf(cluster).getFirst().losePower();
+      case ROUTER_SLOWS -> site.routersOf(cluster).getLast().setCosts(costs.times(3));
       case TRIO_SLOWS ->
           cluster
               .topology()

@@ -239,8 +239,10 @@ public final class Simulate implements Callable<Integer> {
       System.err.println("--round-trip and --millis must be at least 1");
       return CommandLine.ExitCode.USAGE;
     }
-    if (routers < 2 && mishaps.contains(Peak.Mishap.ROUTER_DIES)) {
-      System.err.println("ROUTER_DIES needs at least 2 routers");
+    if (routers < 2
+        && (mishaps.contains(Peak.Mishap.ROUTER_DIES)
+            || mishaps.contains(Peak.Mishap.ROUTER_SLOWS))) {
+      System.err.println("A mishap of a router needs at least 2 routers");
       return CommandLine.ExitCode.USAGE;
     }
     System.out.println(Peak.HEADING);

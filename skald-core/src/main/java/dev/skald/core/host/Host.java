@@ -20,7 +20,7 @@ import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
 import dev.skald.core.reconfiguration.SplitChild;
 import dev.skald.core.relay.FailureDetector;
-import dev.skald.core.relay.FrameRouter;
+import dev.skald.core.relay.FramePaths;
 import dev.skald.core.relay.RoutedLoop;
 import dev.skald.core.relay.RouterTier;
 import dev.skald.core.routing.Leaders;
@@ -55,7 +55,7 @@ public final class Host {
 
   private final FailureDetector detector;
   private final RouterTier tier;
-  private final List<FrameRouter> routers = new ArrayList<>();
+  private final List<FramePaths> paths = new ArrayList<>();
 
   /**
    * Makes the workers, which do nothing until they are started.
@@ -98,9 +98,9 @@ public final class Host {
     tier = new RouterTier(node, clusterMap, this::knowsNodes, this::hostLost);
     List<RoutedLoop> routedLoops = new ArrayList<>();
     for (int i = 0; i < loops.size(); i++) {
-      routers.add(
-          new FrameRouter(loops.get(i), i, loops.size(), node, detector, tier, new RoutersOwner()));
-      routedLoops.add(new RoutedLoop(loops.get(i), routers.get(i)));
+      paths.add(
+          new FramePaths(loops.get(i), i, loops.size(), node, detector, tier, new PathsOwner()));
+      routedLoops.add(new RoutedLoop(loops.get(i), paths.get(i)));
     }
     heartbeater =
         new Heartbeater(
@@ -122,8 +122,7 @@ public final class Host {
           new ShardRunner(
               env, routed, storage, slot -> loopOf(slot) == loop, map::saved, new Children());
       workers.add(
-          new Worker(
-              env, routed, i, routed.router(), shards, health, heartbeater, strangers, gate));
+          new Worker(env, routed, i, routed.paths(), shards, health, heartbeater, strangers, gate));
     }
   }
 
@@ -188,7 +187,7 @@ public final class Host {
   /** What {@code /health/safe-to-stop} answers. */
   public CompletableFuture<Boolean> safeToStop() {
     return health.safeToStop()
-        ? routers.getFirst().peersReachEachOther().thenApply(reach -> reach && health.safeToStop())
+        ? paths.getFirst().peersReachEachOther().thenApply(reach -> reach && health.safeToStop())
         : CompletableFuture.completedFuture(false);
   }
 
@@ -343,10 +342,10 @@ public final class Host {
     workers.forEach(worker -> worker.execute(() -> task.accept(worker)));
   }
 
-  private final class RoutersOwner implements FrameRouter.Owner {
+  private final class PathsOwner implements FramePaths.Owner {
     @Override
-    public FrameRouter router(int index) {
-      return routers.get(index);
+    public FramePaths paths(int index) {
+      return paths.get(index);
     }
 
     @Override

@@ -10,7 +10,7 @@ import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.health.NodeHealth;
 import dev.skald.core.port.Loop;
-import dev.skald.core.relay.FrameRouter;
+import dev.skald.core.relay.FramePaths;
 import dev.skald.core.request.Placing;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -37,7 +37,7 @@ public final class Worker {
   private final Environment env;
   private final Loop loop;
   private final int index;
-  private final FrameRouter router;
+  private final FramePaths paths;
   private final ShardRunner shards;
   private final NodeHealth health;
 
@@ -55,7 +55,7 @@ public final class Worker {
       Environment env,
       Loop loop,
       int index,
-      FrameRouter router,
+      FramePaths paths,
       ShardRunner shards,
       NodeHealth health,
       Heartbeater heartbeater,
@@ -67,7 +67,7 @@ public final class Worker {
     this.env = env;
     this.loop = loop;
     this.index = index;
-    this.router = router;
+    this.paths = paths;
     this.shards = shards;
     this.health = health;
   }
@@ -88,7 +88,7 @@ public final class Worker {
       Frames.Kind kind = Frames.kind(in);
       int target = in.i32();
       if (kind == Frames.Kind.BUNDLE) {
-        router.receiveBundle(in); // Each frame in it is admitted by its own origin and stamp.
+        paths.receiveBundle(in); // Each frame in it is admitted by its own origin and stamp.
         return;
       }
       boolean ofThisHistory = node == env.node() || gate.admits(Frames.stampOf(frame));
@@ -108,7 +108,7 @@ public final class Worker {
 
   /** Sends a frame that is not one of the core's, through routers if there are any. */
   public void send(int node, byte[] frame) {
-    router.sendAsItIs(node, frame);
+    paths.sendAsItIs(node, frame);
   }
 
   private void greeted(int node, Input frame) {
@@ -122,11 +122,11 @@ public final class Worker {
 
   private void dispatch(int node, Frames.Kind kind, int target, Input in) {
     shards.heard(node);
-    router.received(node, kind);
+    paths.received(node, kind);
     switch (kind) {
       case RESPONSE -> gateway().receive(node, in);
-      case RELAY -> router.receiveRelayed(node, in);
-      case PROBE -> router.receiveProbe(node, in);
+      case RELAY -> paths.receiveRelayed(node, in);
+      case PROBE -> paths.receiveProbe(node, in);
       case RUNNER_QUESTION -> loop.send(node, RunnerInquiries.answer(env, in));
       case PERMIT -> env.leases().receive(node, in, loop, target, env.catalog());
       case HEARTBEAT, HEARTBEAT_REPLY -> forDirectory(node, kind, in);
@@ -214,7 +214,7 @@ public final class Worker {
   public boolean work() {
     boolean more = shards.work();
 
-    router.flush();
+    paths.flush();
     return more;
   }
 
@@ -252,7 +252,7 @@ public final class Worker {
 
   private void tick() {
     loop.schedule(Leaders.TICK_MILLIS, this::tick);
-    router.tick(willingness() == Willingness.WILLING, env.rejoinPacer().cold());
+    paths.tick(willingness() == Willingness.WILLING, env.rejoinPacer().cold());
     gateway().tick();
     if (health.stranded()) {
       gateway().stranded();

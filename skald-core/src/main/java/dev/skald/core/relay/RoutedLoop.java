@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A loop whose frames go by way of its router. */
-public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
+/** A loop whose frames go the way that its {@link FramePaths} chooses. */
+public record RoutedLoop(Loop loop, FramePaths paths) implements Loop {
   @Override
   public void deliver(int origin, byte[] frame) {
     loop.deliver(origin, frame);
@@ -20,12 +20,12 @@ public record RoutedLoop(Loop loop, FrameRouter router) implements Loop {
 
   @Override
   public void send(int node, byte[] frame) {
-    router.send(node, frame, WriteBatcher.Priority.IN_TURN);
+    paths.send(node, frame, WriteBatcher.Priority.IN_TURN);
   }
 
   @Override
   public void sendUrgently(int node, byte[] frame) {
-    router.send(node, frame, WriteBatcher.Priority.URGENT);
+    paths.send(node, frame, WriteBatcher.Priority.URGENT);
   }
 
   @Override

@@ -108,7 +108,7 @@ public final class RouterTier {
     return forwarding || clusterMap.isRouter(node) ? routes.routers().laneBetween(self, node) : -1;
   }
 
-  /** See {@link FrameRouter#tick}. */
+  /** See {@link FramePaths#tick}. */
   void tick(boolean willing, boolean cold) {
     ticks++;
     reroute();

@@ -137,6 +137,7 @@ public final class LoopTransport {
     if (link == null) {
       link = new Link(this, node);
       links.put(node, link);
+      setFloor();
     }
     if (link.queued() + frame.length <= linkFloor || findRoomInPool(link)) {
       link.add(frame);
@@ -196,6 +197,10 @@ public final class LoopTransport {
     accepts.tick();
     links.values().removeIf(link -> !link.tick());
     List.copyOf(connections).forEach(Connection::tick);
+    setFloor();
+  }
+
+  private void setFloor() {
     linkFloor = share / 4 / Math.min(transport.nodeCount(), Math.max(FEW_LINKS, 2 * links.size()));
   }
 

@@ -19,11 +19,11 @@ import java.util.stream.Stream;
  * node's frames. They go through the {@link RouterTier} if there is one, and by way of a relay if
  * their peer can't be reached otherwise. Frames may still be lost, but none is sent twice.
  */
-public final class FrameRouter {
+public final class FramePaths {
   /** What it needs from its node. */
   public interface Owner {
     /** That of one of the node's loops. */
-    FrameRouter router(int loop);
+    FramePaths paths(int loop);
 
     /** The frame as it leaves for another node. */
     byte[] stamped(byte[] frame);
@@ -56,7 +56,7 @@ public final class FrameRouter {
   private long ticks;
 
   /** {@code loop} is number {@code index} of the {@code loops} on node {@code self}. */
-  public FrameRouter(
+  public FramePaths(
       Loop loop,
       int index,
       int loops,
@@ -142,7 +142,7 @@ public final class FrameRouter {
     for (int other = 0; other < forLoops.size(); other++) {
       if (!forLoops.get(other).isEmpty()) {
         List<Outgoing> frames = forLoops.set(other, new ArrayList<>());
-        FrameRouter writer = owner.router(other);
+        FramePaths writer = owner.paths(other);
         writer.loop.execute(
             () -> frames.forEach(each -> writer.write(each.node, each.frame, each.priority)));
       }
@@ -165,7 +165,7 @@ public final class FrameRouter {
     }
   }
 
-  /** See {@link LinkCheck}. Any thread may ask the first loop's router. */
+  /** See {@link LinkCheck}. Any thread may ask the first loop's. */
   public CompletableFuture<Boolean> peersReachEachOther() {
     return CompletableFuture.supplyAsync(links::ask, loop).thenCompose(round -> round);
   }
@@ -226,7 +226,7 @@ public final class FrameRouter {
       case PING -> probeBy(lastRelay, origin, Probe.PONG, number);
       case PONG -> {
         if (number >= LinkCheck.FIRST_NUMBER) {
-          FrameRouter first = owner.router(0);
+          FramePaths first = owner.paths(0);
           first.loop.execute(() -> first.links.answered(number));
         } else {
           detector.ponged(origin, (int) number - 1);
