@@ -321,6 +321,16 @@ public final class Leader {
     return false;
   }
 
+  /** Whether the open batch may have turned work away. */
+  public boolean batchIsFull() {
+    return !context.batch.hasRoomFor(WorkClass.BULK);
+  }
+
+  /** Whether any of its queues could run now. */
+  public boolean hasWork() {
+    return anyReady(any -> true);
+  }
+
   /** Whether a hand-over now would spoil a backup's attempt. */
   public boolean expectsCut() {
     return cutter.expectsHold();

@@ -193,9 +193,10 @@ final class Proposer {
     }
     boolean due = leader.commitDue(more, !unchanging(current));
     if (due) {
+      boolean full = leader.batchIsFull();
       commit(current);
       // The new batch has room for whatever the last one had to leave.
-      return true;
+      return more || full || speculation == null || leader.hasWork();
     }
     if (current.splitter().closing()) {
       byte[] split = current.splitter().entry(state);
