@@ -145,6 +145,10 @@ final class Node {
             .toList();
     List<Reactor> clientLoops = reactors.subList(config.loops(), reactors.size());
     (config.router() ? reactors : clientLoops).forEach(Reactor::paceRounds);
+    if (reactors.size() == 1) {
+      // Several loops keep the log's own thread awake, and would wait for each other's syncs.
+      reactors.getFirst().lendThread();
+    }
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
     Transport transport = new Transport(config, clusterMap, peerTls, reactors, new Frames());

@@ -7,8 +7,8 @@ import dev.skald.api.Service;
 import dev.skald.core.host.Worker;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.SideJob;
-import dev.skald.node.loop.CoreUse;
 import dev.skald.node.loop.CoreWaits;
+import dev.skald.node.loop.CpuShare;
 import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.monitor.Tracing;
@@ -31,7 +31,7 @@ final class NodeLoop implements Loop {
 
   private final RandomGenerator random = new SplittableRandom(SECRETS.nextLong());
   private final CoreWaits coreWaits = new CoreWaits();
-  private final CoreUse coreUse = new CoreUse();
+  private final CpuShare process = CpuShare.ofProcess();
   private final Reactor reactor;
   private final LoopTransport port;
   private final Callers.Sender caller;
@@ -141,7 +141,7 @@ final class NodeLoop implements Loop {
 
   @Override
   public double coreShortage() {
-    return coreUse.shortage();
+    return process.shortage();
   }
 
   @Override

@@ -5,6 +5,11 @@ public interface LogThreads {
   /** Runs a step of the writer, on which every commit waits. There is one at a time. */
   void write(Runnable task);
 
+  /** Goes on to another frame, from within a step. This alone may run it inside the call. */
+  default void writeNext(Runnable task) {
+    task.run();
+  }
+
   /** Runs a read or some housekeeping. Several may run at once. */
   void background(Runnable task);
 

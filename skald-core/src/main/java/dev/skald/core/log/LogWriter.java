@@ -26,6 +26,7 @@ final class LogWriter {
   private final Runnable onSynced;
   private final EndMark endMark;
   private final Runnable nextFrame = this::nextFrame;
+  private final Runnable beginFrame = this::beginFrame;
   private final Runnable syncFrame = this::syncFrame;
 
   private final ArrayDeque<Write> waiting = new ArrayDeque<>();
@@ -133,9 +134,16 @@ final class LogWriter {
   }
 
   private void nextFrame() {
-    if (batch.isEmpty() && !takeBatch()) {
-      return;
+    if (hasFrame()) {
+      beginFrame();
     }
+  }
+
+  private boolean hasFrame() {
+    return !batch.isEmpty() || takeBatch();
+  }
+
+  private void beginFrame() {
     if (segment != null && !pool.mustLeave(segment) && fits(segment)) {
       encode(segment, batch);
     } else {
@@ -227,7 +235,9 @@ final class LogWriter {
       relocation = null;
       pool.wake();
     }
-    nextFrame();
+    if (hasFrame()) {
+      threads.writeNext(beginFrame);
+    }
   }
 
   /** A failed sync may have dropped the data, so a retry always writes the frame again. */

@@ -39,10 +39,52 @@ public final class LoopThread extends FastThreadLocalThread {
   /** What its loop should then run. Null until its successor has taken the shards from it. */
   volatile @Nullable Runnable onLateReturn;
 
+  /** Null unless it is away from its loop. */
+  volatile @Nullable Loan loan;
+
+  private final Object interrupts = new Object();
+
   LoopThread(Reactor reactor, Runnable body, String name) {
     super(body, name);
     this.reactor = reactor;
     setDaemon(true);
+  }
+
+  /**
+   * Has the caller run a step that blocks, after its present round or step, if it is the thread of
+   * a loop that can spare it. Says whether it will. Give no other step until that one has begun.
+   */
+  public static boolean borrow(Runnable step) {
+    if (!(currentThread() instanceof LoopThread thread)) {
+      return false;
+    }
+    Loan current = thread.loan;
+    if (current == null) {
+      return thread.reactor.inEventLoop(thread) && thread.reactor.offerLoan(step);
+    }
+    current.then(step);
+    return true;
+  }
+
+  /** Runs the loan's steps on this thread. Returns false if it has lost its loop meanwhile. */
+  boolean serve(Loan steps) {
+    synchronized (interrupts) {
+      loan = steps;
+      Thread.interrupted();
+    }
+    steps.run();
+    loan = null;
+    return steps.end();
+  }
+
+  /** A handler may have kept hold of this thread, and an interrupt would close the log's file. */
+  @Override
+  public void interrupt() {
+    synchronized (interrupts) {
+      if (loan == null) {
+        super.interrupt();
+      }
+    }
   }
 
   public static void enterUserCode() {

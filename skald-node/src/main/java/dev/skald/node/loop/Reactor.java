@@ -71,6 +71,9 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   /** Once work takes this long, what is ready goes out ahead of it, though that costs writes. */
   private static final long LONG_WORK_NANOS = 200_000;
 
+  /** A loop that is busier than this has no time to wait for the disk. */
+  private static final double MOST_BUSY_TO_LEND = 0.4;
+
   private final int index;
   private final Consumer<Throwable> fatal;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -91,6 +94,11 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private @Nullable Job job;
   private @Nullable RoundPacer pacer;
   private boolean moreWork = true;
+
+  /** Null unless it lends its thread. */
+  private @Nullable CpuShare lendersCpu;
+
+  private @Nullable Runnable stepToLendFor;
 
   /** The longest work of the last few rounds. Turns come in runs, with short rounds between. */
   private long recentWorkNanos;
@@ -114,6 +122,25 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   /** From 0 to 1, if it {@linkplain #paceRounds paces its rounds}. Any thread may ask. */
   public double busy() {
     return pacer == null ? 0 : pacer.busy();
+  }
+
+  /** Lets its thread be {@linkplain LoopThread#borrow borrowed}. Call it before {@link #start}. */
+  public void lendThread() {
+    lendersCpu = CpuShare.ofThread();
+  }
+
+  boolean offerLoan(Runnable step) {
+    boolean spare = lendersCpu != null && !stopping && lendersCpu.busy() < MOST_BUSY_TO_LEND;
+    stepToLendFor = spare ? step : stepToLendFor;
+    return spare;
+  }
+
+  /** Carries on with a new thread, unless that loan has just ended. */
+  void callOff(Loan loan) {
+    Job current = job;
+    if (current != null && loan.end()) {
+      launch(current, () -> {});
+    }
   }
 
   public int index() {
@@ -173,6 +200,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     }
     tasks.add(task);
     if (Thread.currentThread() instanceof LoopThread caller
+        && caller.loan == null
         && !LoopThread.inUserCode(caller.turn())) {
       if (caller.reactor != this && !caller.reactor.toWake.contains(this)) {
         caller.reactor.toWake.add(this);
@@ -232,6 +260,9 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
           guarded(first);
           while (!stopping) {
             guarded(() -> round(job));
+            if (!keepsLoopAfterAnyLoan()) {
+              return;
+            }
           }
           closeSockets();
         };
@@ -239,6 +270,13 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
         new LoopThread(this, ThreadExecutorMap.apply(body, this), "skald-loop-" + index);
     thread = next;
     next.start();
+  }
+
+  private boolean keepsLoopAfterAnyLoan() {
+    Runnable step = stepToLendFor;
+    stepToLendFor = null;
+    return step == null
+        || ((LoopThread) Thread.currentThread()).serve(new Loan(() -> guarded(step)));
   }
 
   private void round(Job job) {
@@ -328,7 +366,12 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private final class Polling implements IoHandlerContext {
     @Override
     public boolean canBlock() {
-      return !moreWork && !stopping && tasks.isEmpty() && toWake.isEmpty() && !hasScheduledTasks();
+      return !moreWork
+          && !stopping
+          && tasks.isEmpty()
+          && toWake.isEmpty()
+          && !hasScheduledTasks()
+          && stepToLendFor == null;
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.skald.node.loop;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -19,13 +17,8 @@ final class RoundPacer {
   /** The system can't sleep for less than about this. */
   private static final long LEAST_SLEEP_NANOS = 100_000;
 
-  private static final long SAMPLE_NANOS = 20_000_000;
-
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-  private long spacingNanos;
-  private long beganAt;
-  private long sampledAt;
-  private long sampledCpu;
+  private final CpuShare cpu = CpuShare.ofThread();
+  private long beganAt = System.nanoTime();
   private volatile double busy;
 
   /** The share of its time that the thread has lately been running. Any thread may ask. */
@@ -36,14 +29,8 @@ final class RoundPacer {
   /** Returns when the next round may begin. */
   void awaitRound() {
     long now = System.nanoTime();
-    if (now - sampledAt >= SAMPLE_NANOS) {
-      long cpu = threads.getCurrentThreadCpuTime();
-      busy = Math.clamp((cpu - sampledCpu) / (double) (now - sampledAt), 0, 1);
-      spacingNanos = (long) (busy * LONGEST_NANOS);
-      sampledAt = now;
-      sampledCpu = cpu;
-    }
-    long wait = beganAt + spacingNanos - now;
+    busy = cpu.busy();
+    long wait = beganAt + (long) (busy * LONGEST_NANOS) - now;
     if (wait > LEAST_SLEEP_NANOS) {
       LockSupport.parkNanos(wait);
       now = System.nanoTime();

@@ -47,6 +47,9 @@ public final class Watchdog implements AutoCloseable {
   /** A node with more abandoned threads than this halts, since only a restart can end them. */
   private static final int MAX_STRAGGLERS = 256;
 
+  /** A loop whose thread has waited this long for the disk gets another. */
+  private static final long LONGEST_LOAN_NANOS = 20_000_000;
+
   /** How far down a stack to look for what a thread is waiting on. */
   private static final int FRAMES = 48;
 
@@ -176,6 +179,10 @@ public final class Watchdog implements AutoCloseable {
 
     void look() {
       LoopThread running = side == null ? loop.thread() : side.thread;
+      Loan loan = running == null ? null : running.loan;
+      if (loan != null && System.nanoTime() - loan.beganAt > LONGEST_LOAN_NANOS) {
+        loop.callOff(loan);
+      }
       long now = running == null ? 0 : running.turn();
       if (running == null || now < 0 || !LoopThread.inUserCode(now)) {
         turn = 0;

@@ -29,7 +29,7 @@ final class BusinessMeters implements MultiCollector {
   /** A measure's sum in milliseconds, and then its buckets. */
   private static final int WIDTH = 1 + BUCKETS;
 
-  private record OfThread(AtomicLongArray cells) implements Observer.Durations {
+  private record OfThread(Thread owner, AtomicLongArray cells) implements Observer.Durations {
     @Override
     public void add(int measure, long millis) {
       int sum = measure * WIDTH;
@@ -53,8 +53,15 @@ final class BusinessMeters implements MultiCollector {
     return own.get();
   }
 
-  private OfThread addThread() {
-    OfThread added = new OfThread(new AtomicLongArray(measures.size() * WIDTH));
+  /** A loop's thread may be replaced again and again, so it goes on with the array of one that ended. */
+  private synchronized OfThread addThread() {
+    for (int i = 0; i < threads.size(); i++) {
+      if (!threads.get(i).owner().isAlive()) {
+        threads.set(i, new OfThread(Thread.currentThread(), threads.get(i).cells()));
+        return threads.get(i);
+      }
+    }
+    OfThread added = new OfThread(Thread.currentThread(), new AtomicLongArray(measures.size() * WIDTH));
     threads.add(added);
     return added;
   }

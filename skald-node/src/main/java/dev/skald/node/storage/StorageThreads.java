@@ -1,6 +1,7 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.log.LogThreads;
+import dev.skald.node.loop.LoopThread;
 import dev.skald.node.thread.Priorities;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,6 +19,9 @@ import java.util.function.Consumer;
 
 /** The threads of a node's storage. None is ever interrupted, as that would close its file. */
 final class StorageThreads implements LogThreads {
+  /** A frame takes two steps, its write and its sync. */
+  private static final long QUICK_STEP_NANOS = 600_000;
+
   /** Taken while a checkpoint's files are built, so that few compete with the loops at once. */
   final Semaphore builders =
       new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), true);
@@ -27,6 +31,9 @@ final class StorageThreads implements LogThreads {
   private final Executor writer = pool("log-writer", 1, Priorities::wakeThisThreadPromptly);
   private final Executor readers = pool("log-reader", 4);
   private final Consumer<Throwable> fatal;
+
+  /** What the writer's steps have lately taken. Now and then one is left out, which is harmless. */
+  private volatile long stepNanos;
 
   // Journals are merged often and briefly, and windows seldom and at length.
   final Executor journalMerger = pool("merge-journal", 1);
@@ -49,9 +56,29 @@ final class StorageThreads implements LogThreads {
     executors.add(timer);
   }
 
+  /** While the disk is quick, the loop that wants a sync makes it, which saves two wake-ups. */
   @Override
   public void write(Runnable task) {
-    writer.execute(task);
+    Runnable timed = () -> runTimed(task);
+    if (stepNanos >= QUICK_STEP_NANOS || !LoopThread.borrow(() -> runUnlessStopped(timed))) {
+      writer.execute(timed);
+    }
+  }
+
+  @Override
+  public void writeNext(Runnable task) {
+    if (Thread.currentThread() instanceof LoopThread) {
+      writer.execute(() -> runTimed(task));
+    } else {
+      task.run();
+    }
+  }
+
+  private void runTimed(Runnable step) {
+    long began = System.nanoTime();
+    step.run();
+    long before = stepNanos;
+    stepNanos = before + (System.nanoTime() - began - before) / 16;
   }
 
   @Override
