@@ -28,6 +28,9 @@ public final class OpenBatch {
    */
   private static final long FILL_NANOS = 10_000_000;
 
+  /** The work in a batch of this size costs several times as much as a commit does by itself. */
+  private static final int WORTHWHILE_BYTES = 16 << 10;
+
   /** Commits are {@link #flowing} after this many that were awaited, with no lull among them. */
   private static final int FLOWING_COMMITS = 16;
 
@@ -163,7 +166,9 @@ public final class OpenBatch {
 
   /** Whether it should stay open a little longer, though it is {@link #due}, to save the CPU. */
   public boolean gathers() {
-    return spacing.holds(ageNanos()) && hasRoomFor(WorkClass.BULK) && memory.hasRoom();
+    return rows.weight() + answerBytes < WORTHWHILE_BYTES
+        && memory.hasRoom()
+        && spacing.holds(ageNanos());
   }
 
   /** How long it has been open. Under load, that is the wait for the commit before it. */
