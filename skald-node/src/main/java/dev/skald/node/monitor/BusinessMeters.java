@@ -53,7 +53,10 @@ final class BusinessMeters implements MultiCollector {
     return own.get();
   }
 
-  /** A loop's thread may be replaced again and again, so it goes on with the array of one that ended. */
+  /**
+   * A loop's thread may be replaced again and again, so it goes on with the array of one that
+   * ended.
+   */
   private synchronized OfThread addThread() {
     for (int i = 0; i < threads.size(); i++) {
       if (!threads.get(i).owner().isAlive()) {
@@ -61,7 +64,8 @@ final class BusinessMeters implements MultiCollector {
         return threads.get(i);
       }
     }
-    OfThread added = new OfThread(Thread.currentThread(), new AtomicLongArray(measures.size() * WIDTH));
+    OfThread added =
+        new OfThread(Thread.currentThread(), new AtomicLongArray(measures.size() * WIDTH));
     threads.add(added);
     return added;
   }
