@@ -21,13 +21,13 @@ final class FollowerProgress {
   private static final long RECENT_MILLIS = 10;
 
   /** A follower that commits need not wait for is sent entries once it lacks this many, */
-  static final int GATHER_ENTRIES = 32;
+  static final int GATHER_ENTRIES = 8;
 
   /** or this much, */
   private static final int GATHER_BYTES = 128 << 10;
 
   /** or has been sent none for this long. */
-  private static final long GATHER_MILLIS = Timing.TICK;
+  private static final long GATHER_MILLIS = 20;
 
   /**
    * A follower that lags is sent the log at this many times the rate at which that grows. At full

@@ -32,7 +32,7 @@ final class LeaderState implements Role {
   private static final int MAX_UNCOMMITTED = 1024;
 
   /** A follower within this many entries can take over without a noticeable wait. */
-  private static final int CLOSE_BEHIND = FollowerProgress.GATHER_ENTRIES + 8;
+  private static final int CLOSE_BEHIND = 2 * FollowerProgress.GATHER_ENTRIES;
 
   /** The log is no longer kept for a follower that has been silent this long. */
   private static final long PIN_MILLIS = 10_000;
