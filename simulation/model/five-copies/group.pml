@@ -1,5 +1,5 @@
 /*
- * A design that is not built: one shard's replicas in groups of three, four or five.
+ * One shard's replicas in groups of three, four or five.
  * journal/five-copies.md gives the rules in words. `check`, beside this file, runs the searches.
  *
  * As in ../replication.pml, a step reads its sender's present state, and a leader or a candidate
