@@ -41,6 +41,23 @@ class TwoDeathsTest {
   }
 
   @Test
+  void fiveEmptyDisksWaitUntilTheyAreFounded() {
+    Stage.play(
+        layout(5, 5),
+        stage -> {
+          stage.cluster.nodes().forEach(Node::losePower);
+          stage.cluster.nodes().forEach(node -> node.disk().wipe());
+          stage.cluster.nodes().forEach(Node::start);
+          for (Node node : stage.cluster.nodes()) {
+            stage.time.runFor(700);
+            var unused = node.host().found();
+          }
+          stage.append("t", 1, 2);
+          stage.finish();
+        });
+  }
+
+  @Test
   void oneMayDieWhileAnotherRestartsOrStalls() {
     Stage.play(
         layout(5, 5),

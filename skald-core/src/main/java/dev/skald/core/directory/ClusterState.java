@@ -108,6 +108,13 @@ record ClusterState(
     return !nodes.get(node).leadsNothing() && nodes.get(node).remoteness() <= home;
   }
 
+  /** Whether {@code node} could lead, and would take a shard from {@code other} by its zone. */
+  boolean isNearerHome(int node, int other) {
+    return takes(node)
+        && !nodes.get(node).leadsNothing()
+        && nodes.get(node).remoteness() < nodes.get(other).remoteness();
+  }
+
   /** Whether the replica of {@code shard} on {@code node} has been silent for too long. */
   boolean lost(ShardSpec shard, int node) {
     return dead.contains(node) || Integer.valueOf(node).equals(cutOff.get(shard.id()));

@@ -155,9 +155,15 @@ final class Draft {
     return shard.spec.slot() % leadingByLoop[0].length;
   }
 
-  /** The shard on these nodes, under the best of those that may lead, or else under the first. */
+  /**
+   * The shard on these nodes, under the best of those that may lead, or else under the first of
+   * those that are nearest home.
+   */
   Change bestLed(Shard shard, List<Integer> nodes) {
     int best = 0;
+    for (int i = 1; i < nodes.size(); i++) {
+      best = state.isNearerHome(nodes.get(i), nodes.get(best)) ? i : best;
+    }
     double cheapest = Double.MAX_VALUE;
     for (int i = 0; i < nodes.size(); i++) {
       double cost = costOfLeader(shard, nodes.get(i), shard.disruption());

@@ -76,6 +76,18 @@ class FivePlacementTest {
     assertThat(leaders(cluster)).containsExactlyInAnyOrder(0, 3, 6, 9, 12);
   }
 
+  @Test
+  void aShardWithNoCopyInTheFirstHomeIsLedInTheSecond() {
+    PaperCluster cluster = new PaperCluster(12, node -> new Site("z" + node % 4, "", "m" + node));
+    cluster.nodes.replaceAll(node -> node.atHome(List.of("z1", "z0").indexOf(node.zone()) + 1));
+    cluster.settle();
+
+    for (ShardSpec shard : cluster.topology.shards()) {
+      List<Integer> zones = shard.nodes().stream().map(node -> node % 4).toList();
+      assertThat(zones.getFirst()).isEqualTo(zones.contains(1) ? 1 : 0);
+    }
+  }
+
   private static Set<Integer> leaders(PaperCluster cluster) {
     return cluster.topology.shards().stream()
         .map(shard -> shard.nodes().getFirst())

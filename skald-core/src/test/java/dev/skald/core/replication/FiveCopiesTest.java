@@ -112,6 +112,10 @@ class FiveCopiesTest {
 
     assertThat(group.leader()).isNull();
     assertThat(group.run(0).replica.describe()).startsWith("waiting for a sound replica");
+
+    group.kill(2);
+    List.of(0, 1, 3, 4).forEach(node -> group.run(node).replica.assumeLost(2));
+    group.await(100, () -> group.run(0).replica.describe().startsWith("catching up"));
   }
 
   @Test
