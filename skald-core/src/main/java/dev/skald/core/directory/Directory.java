@@ -123,7 +123,6 @@ public final class Directory {
     }
     for (int i = 0; i < Math.min(heartbeat.led().size(), heartbeat.loads().size()); i++) {
       boolean refusing = i < heartbeat.groups().size() && heartbeat.groups().get(i).refusing();
-      rebalancer.report(heartbeat.loads().get(i), refusing);
       loads.report(
           context.env.topology().shardOf(heartbeat.led().get(i).id()),
           heartbeat.loads().get(i),

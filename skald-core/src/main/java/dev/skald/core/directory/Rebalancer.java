@@ -23,15 +23,7 @@ final class Rebalancer {
   /** How long it plans before it lets the loop go on. */
   static final long SLICE_NANOS = 2_000_000;
 
-  /** A cluster's only shard stays whole until it has run this many turns a second, */
-  private static final long OUTGROWN_TURNS = 8000;
-
-  /** for this long. An import of a few seconds must not split it for good. */
-  private static final long OUTGROWN_MILLIS = 5000;
-
   private final int shardsPerNode;
-  private long lightAt;
-  private boolean outgrown;
   private final LongSupplier nanos;
   private @Nullable Plan unfinished;
   private @Nullable Plan plan;
@@ -42,18 +34,6 @@ final class Rebalancer {
     this.intent = intent;
     this.shardsPerNode = shardsPerNode;
     this.nanos = nanos;
-    lightAt = nanos.getAsLong();
-  }
-
-  /** Takes a leader's count of its shard's turns in the last second. */
-  void report(long turns, boolean refusing) {
-    long now = nanos.getAsLong();
-    if (turns < OUTGROWN_TURNS && !refusing) {
-      lightAt = now;
-    } else if (!outgrown && now - lightAt >= OUTGROWN_MILLIS * 1_000_000) {
-      outgrown = true;
-      plan = null;
-    }
   }
 
   /** The orders to give now. Those {@code underWay} are by shard, and must all still be allowed. */
@@ -74,7 +54,7 @@ final class Rebalancer {
               state,
               Map.copyOf(underWay),
               intent,
-              outgrown || state.topology().shards().size() > 1 ? shardsPerNode : 0,
+              shardsPerNode,
               (plan == null ? state : plan.state()).weights());
     }
     // A plan is acted on even if it is outdated by now, or constant change would stop all repair.
