@@ -170,7 +170,8 @@ class RouterTierTest {
         Request.call("customer", key, "track", Json.write(new Customer.Track(1, null)), "");
     List<Response> answers = new ArrayList<>();
     for (int i = 0; i < 600; i++) {
-      time.afterMillis(10 * i, () -> cluster.node(FAR_HOST).submit(List.of(call), answers::addAll));
+      time.afterMillis(
+          10L * i, () -> cluster.node(FAR_HOST).submit(List.of(call), answers::addAll));
     }
     for (int router : List.of(ITS_ROUTER, OTHER_ROUTER, ITS_SPARE, ITS_ROUTER)) {
       time.runFor(700);

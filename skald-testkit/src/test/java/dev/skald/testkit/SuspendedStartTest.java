@@ -156,7 +156,7 @@ class SuspendedStartTest {
     assertThatASagaHasItsWholeTime(loss, 20);
   }
 
-  @Tag(NO_GAPS)
+  /** A gap would make up for the entry, so this also sees that it never reached the disk. */
   @Test
   void orItRestartsBeforeItHearsTheOnlyPeerThatWasLeft() {
     third.crash();
@@ -168,7 +168,10 @@ class SuspendedStartTest {
     leader.crash();
     leader.setClockError(0);
     leader.start();
+    loss.open();
+    cluster.time().runFor(5000);
 
+    assertThat(cluster.ask(leader, Request.inspect("order", "o")).status()).isEqualTo(404);
     assertThatASagaHasItsWholeTime(loss, 20);
   }
 
