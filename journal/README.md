@@ -147,6 +147,10 @@ Read these first. Every other entry follows, by subject.
 | [Resident calls](resident-calls.md) | One record for a call that succeeds at once, and a path with no stages for an `HttpAction`. |
 | [Resident sagas](resident-sagas.md) | Leaving the rows saved the leader bytes but no time, and dropping one string saved 2 µs. |
 | [Tuning the engine](tuning-the-engine.md) | Dead slabs caused a marking cycle every ten seconds, and no other setting gained more than 6%. |
+| [What raises the rate](what-raises-the-rate.md) | Gains in latency spend the same idle time, so they do not multiply. |
+| [Cheap reminders](cheap-reminders.md) | One failing schedule made a whole shard search at each firing, and two thirds of the cache lay idle. |
+| [Calls from the client loops](calls-from-client-loops.md) | They help on HTTP/2, and only fill that loop on HTTP/1.1. |
+| [The roofline of a checkout](checkout-roofline.md) | Guards and journals had little to give, and no other part is over a tenth. |
 | [Waiting for cores](waiting-for-cores.md) | A short time slice for the log's writer, and why pinning and the idle class were refused. |
 | [Overlapping cache misses](overlapping-cache-misses.md) | Reading ahead for the next few messages helps a little, and misses were not most of what a shard loop costs. |
 | [Common HTTP and plain JSON](common-http.md) | A short path should decline, never refuse, and a fuzzer may never reach it without a seed. |
