@@ -50,6 +50,7 @@ The recipe said `NotSent`, and the saga ended `compensated` with the card charge
 
 `KioskLoad` runs reads that are late, fail or never end, and payments whose attempts send nothing or lose their answers, beside every fault, deploys, splits and restores.
 3 of its first 300 seeds failed. After a restore, a saga's time stands still while its call is listed, since an operator may have to resolve that. A failing read is listed too, and so held its saga for ever.
+One of 1,147 fresh seeds, 640000948, ran out of events. A clock that was a day fast had rightly put a deadline off, and a read hung all that day. The lab's dead service now asks for long waits after 30 attempts.
 The planted bugs `not-sent-clears-doubt` and `late-read-is-heard` show that it can fail.
 
 `RealLibrariesTest` runs the manual's recipes on a real node, with `stripe-java` 35.0.0 and PostgreSQL 15. No real provider was tried, and nor was gRPC.

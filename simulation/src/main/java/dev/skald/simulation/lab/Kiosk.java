@@ -5,6 +5,7 @@ import dev.skald.api.ExternalRead;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.NotSent;
 import dev.skald.api.Retry;
+import dev.skald.api.RetryLater;
 import dev.skald.api.Saga;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +21,9 @@ public record Kiosk(Post post) {
   public static final Duration DEADLINE = Duration.ofSeconds(3);
   public static final int SCORE = 7;
   public static final int DEFAULT_SCORE = -1;
+
+  /** A fast clock can make a deadline a day late, and only idle time can be skipped. */
+  private static final int BUSY_ATTEMPTS = 30;
 
   /** Its result is the score. */
   public static final Saga<Order, Integer> SAGA =
@@ -71,6 +75,9 @@ public record Kiosk(Post post) {
   public record Ask(Answer answer) implements ExternalRead<Kiosk, Integer> {
     @Override
     public CompletionStage<Integer> run(Kiosk kiosk, Attempt attempt) {
+      if (!answer.comes() && attempt.number() > BUSY_ATTEMPTS) {
+        throw new RetryLater("it is still down", Duration.ofMinutes(10));
+      }
       if (answer == Answer.LATE || answer == Answer.NEVER) {
         CompletableFuture<Integer> late = new CompletableFuture<>();
         if (answer == Answer.LATE) {
