@@ -46,6 +46,18 @@ The recipe said `NotSent`, and the saga ended `compensated` with the card charge
 - **A read with a default does not count in admission,** or an outage of a service that the saga can do without would refuse its starts.
 - **In format 5 a saga waits at a read.** Running it as a step with an empty undo would have hidden the loss of a real undo in a forced deploy.
 
+## What it costs
+
+A saga of one step ran on three nodes that shared four cores of a busy machine, with one client and blocking code that returns at once. These are medians of 400, in the last two of four rounds.
+
+| step | ms |
+| --- | --- |
+| `blocking` | 5.1, 4.7 |
+| `blockingUnderKey` | 4.9, 4.4 |
+| A read with a default | 4.1, 3.6 |
+
+A read saves no effect, and so needs one commit less. A checkout gains a few tests of flags, and no stored byte.
+
 ## Tests
 
 `KioskLoad` runs reads that are late, fail or never end, and payments whose attempts send nothing or lose their answers, beside every fault, deploys, splits and restores.
