@@ -55,6 +55,9 @@ The machine was crowded, so the three nodes of one cluster ran three builds, and
 | The same, with bulk batches sealed at 64 KiB, so that they are still in the core's cache | 11.8; 10.9; 10.0; 8.9. Not kept. |
 
 With all shards handed to one node as 600,000 fell due, a reminder took 61.6 µs before and 22.6 after, against 17 without a hand-over in both runs. A new leader's cache is empty.
+On a calmer day the check `new-leader-fires-reminders-slowly` gave 7 µs, and 10 after the hand-over.
+
+When a node was killed 2 s into a burst of 1.2 million, the last fired after 21.7 s before, and 13.0 s after. The survivors' loops took 29 and 17 µs for each, of which a quarter is now reading objects from the store.
 
 ## Bursts and splits
 
