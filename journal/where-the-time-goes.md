@@ -4,3 +4,65 @@
 
 Tidewell's peak on 450 one-core hosts had [a p99 of 30 s](scale-on-separate-machines.md#question-7-450-one-core-hosts), and no run on one machine or in simulation
 has reproduced it. What do 600 real hosts spend their time on, and why are the last ones last? Only that many machines have the real number of links, first contacts and unequal neighbours.
+
+## The method
+
+No more than 500 machines were to be had, clients included, so **no run had 600 hosts.** Each took the whole peak all the same: 25,000 checkouts and 200,000 events a second, and 2 million reminders,
+over 43 million objects. Seven clients of 4 cores each had a shop of their own. The provider spoke HTTP/2, with a median of 50 ms. Hosts had one core, one shard and 3 GiB. Each figure is one run.
+
+The machines were guests 2 ms or more apart, whose speeds differed threefold. Their packets go through a tunnel that runs on their own core. `checks/scale/hosts/run` sampled each every 5 s, which is
+the precision of the phases' times, and `checks/scale/hosts/table` added the samples up.
+
+**The limits** are counted from what three nodes need, where everything is batched: 154 CPU-µs for a checkout, 22 for a keyed write and 25 for a reminder. So the peak needs 8.3 cores, under 2% of these hosts.
+A checkout must wait for six commits, each a round trip of 2 ms and a sync of 0.5, and for six one-way trips: 21 ms. With routers a trip has two or three legs, which makes 31 ms.
+
+## The table
+
+| | limit | before routers (afc848a5), 462 hosts | with 12 routers of 8 cores, 480 hosts |
+| --- | --- | --- | --- |
+| **Founding**, from the last process's start until hosts were healthy | 6 s, a JVM's start | Never, in two tries of 489 hosts. It took a directory on larger machines. | 140 s for all but one host, which were all waiting for it |
+| **Stocking** 43 million objects: half of the hosts done; 90%; the last | 2 s | 495; 495; 500 s | 90; 90; 90 s |
+| Until 90%: computing; sending; stolen; waiting for the disk; waiting for clients, % | | 11; 29; 12; 2; 46 | 24; 22; 9; 2; 43 |
+| **The peak:** checkouts that ended each second | 25,000 | 4,100. Three in four were never seen to be accepted. | 25,000. Of 3.6 million, 20 were refused. |
+| The typical checkout, less the provider's time | 21 ms | 15 s from its start to its end, on the median host | 220 ms |
+| The slowest 1%, in the median period of 10 s, and in the worst | 21 ms | Never finished | 750 ms; 3.0 s |
+| Computing; sending; stolen; waiting for the disk; waiting for peers or work, % | 2 | 26; 45; 25; 0; 4 | 31; 26; 10; 2; 30 |
+| Of the computing, the JIT compiler, % | 0 | 9 | 8 |
+| A host's sockets, and its writes a second | | 2,013; 964 | 23; 497 |
+| A commit on the median host, and on the worst | 2.5 ms | 44; 431 ms | 4.4; 95 ms |
+| **Reminders:** half of the hosts done; 90%; the last | 0.1 s | 5; 90; over 320 s | 5; 5; 9.8 s |
+| Until 90%: computing; sending; stolen; waiting for the disk; waiting for peers or work, % | | 23; 47; 23; 0; 6 | 36; 26; 9; 2; 26 |
+| The audit | | It could not end, since one trio never recovered. | Every promise held, with one object in 500 read back. |
+
+"Sending" is the node's time in the kernel, the tunnel and interrupts. The sampler's own few percent are in it too. The first column's hosts were the quickest 459 of 489 and three larger ones, and the second's were not chosen.
+The second build also had [riding receipts](README.md) and keys in blocks, so the gain is not the routers' alone. The routers computed for 10% of their time, sent for 23%, lost 23% and were idle for 43%.
+
+Stocking has no tail, because each client keeps a fixed number of batches open, and every batch waits for its slowest shard. It measures a round trip, not what the hosts could carry.
+
+## Why the last ones were last
+
+### Before routers: the hosts were busy, and with the network
+
+**A host that all others want is lost for good.** Each host had a connection to every other, and its tunnel took more of the core than its node did. We had guessed at first contacts, but a dial between machines took 9 ms at the median
+and 105 at worst 1%, which is not seconds. The cause is a loop. A host that falls behind is pinged, dialed again and asked through others by all 461 peers, and that keeps it behind.
+
+- At founding, the directory's first host came two minutes late. Its partners then had 6,000 sockets each, open or closing, and no idle time, and the three never heard each other. An ordinary host dialed 190 times a second with no load at all.
+  Starting the directory first did not help: it stopped leading as soon as the others came.
+- At the peak, the slowest hosts made a commit every 5 s and refused up to 1,800 requests a second. The directory split 46 shards, though no host had room for them.
+- Six minutes after the load had ended, one trio still had no lasting leader, 2,000 sockets and no idle time, while the median host was 77% idle. The audit's first pass found 445 reminders unfired in its sample. Its second found none, apart from
+  those that it could not read from that trio.
+
+Two of the 500 machines were faulty, and were replaced before the load. A new trio needs all three of its hosts, and no new node is healthy until every shard has a leader, so one bad machine holds up a founding.
+
+### With routers: the hosts wait, and placement makes the tail
+
+The median host was a third idle, and its commits took under twice the limit. A checkout's five commits account for about 45 ms of the 185 that a saga took besides its provider. **So a hop between shards costs about 30 ms, against a limit of 3.**
+
+The last ones were not the machines that lost most time to their neighbours. They were those that the cluster itself kept disturbing:
+
+- Hosts were judged slow 679 times. One that took its shard back led it for 3 to 5 s, with code that it had never compiled, took up to 5.6 s over a saga, and was judged slow again.
+- About 60 hosts therefore led nothing at any moment, while their partners led twice their share.
+- The directory split 216 shards and moved about 180, under a load that the first 480 carried. Some hosts ended up leading five.
+
+With the Java client, which sends each start to its leader's router, the p50 was 140 to 165 ms and the p99 about 950. A host's loss of power changed neither. A router's raised the p50 to 220 ms for 20 s, and the p99 to 1.5 s in one period.
+No checkout was refused or dropped, and the six audits that ended in time passed. A backup that began in that run had not ended after 100 s: it started again when one node lacked its cut.
