@@ -27,7 +27,7 @@ Read these first. Every other entry follows, by subject.
 | [One scheduler](scheduler.md) | Charging work its real time, and refusing by queueing delay, replaces a pile of quotas. |
 | [The transition log](transition-log.md) | If the leader logs images of its running work, no other replica need understand a record. |
 | [Threading](threading.md) | Waking a thread costs so much that one thread should do both sockets and shards. |
-| [Bounding writes at any size](writes-at-any-size.md) | A budget that always holds, and two hops under lease, keep a host near its rate among twelve. |
+| [Where the time goes at full size](where-the-time-goes.md) | A host that falls behind is dialed by all the others, which keeps it behind. With routers, placement makes the tail. |
 | [The simulation](simulation.md) | An append-only list makes linearizability cheap to check. |
 | [Fixing the bugs of 0.4.0](fixing-0.4.0.md) | Fresh testers broke fixes in every area, most often by a program that had worked before. |
 
@@ -191,6 +191,7 @@ Read these first. Every other entry follows, by subject.
 | [Checking from outside](checking-from-outside.md) | A benchmark that does not audit its answers can't tell a fast system from a wrong one. |
 | [Separate machines](separate-machines.md) | One machine can't show a missing sync, a wrong clock or the cost of a real network. |
 | [The new engine on separate machines](scale-on-separate-machines.md) | Three questions that only 12, 100 and 600 real hosts can answer. |
+| [Bounding writes at any size](writes-at-any-size.md) | A budget that always holds, and two hops under lease, kept a simulated host near its rate among twelve. |
 | [Operating hundreds of hosts](waves-and-summaries.md) | 600 hosts restart in 15 waves, and the directory's reports replace asking every node. |
 | [Growing, measured](growing-measured.md) | An idle node's traffic stays level from 10 to 1,000 simulated nodes. |
 | [The measurements of 0.1.0](measurements-0.1.0.md) | The same machine can differ by a third within the hour, so one run proves little. |

@@ -20,7 +20,7 @@ A checkout must wait for six commits, each a round trip of 2 ms and a sync of 0.
 
 | | limit | before routers (afc848a5), 462 hosts | with 12 routers of 8 cores, 480 hosts |
 | --- | --- | --- | --- |
-| **Founding**, from the last process's start until hosts were healthy | 6 s, a JVM's start | Never, in two tries of 489 hosts. It took a directory on larger machines. | 140 s for all but one host, which were all waiting for it |
+| **Founding**, from the last process's start until hosts were healthy | 6 s, a JVM's start | Never, in two tries of 489 hosts. It took a directory on larger machines. | 140 s for half and for 90%. All waited for four slow hosts, on which our script had left a training JVM running. |
 | **Stocking** 43 million objects: half of the hosts done; 90%; the last | 2 s | 495; 495; 500 s | 90; 90; 90 s |
 | Until 90%: computing; sending; stolen; waiting for the disk; waiting for clients, % | | 11; 29; 12; 2; 46 | 24; 22; 9; 2; 43 |
 | **The peak:** checkouts that ended each second | 25,000 | 4,100. Three in four were never seen to be accepted. | 25,000. Of 3.6 million, 20 were refused. |
@@ -35,7 +35,7 @@ A checkout must wait for six commits, each a round trip of 2 ms and a sync of 0.
 | The audit | | It could not end, since one trio never recovered. | Every promise held, with one object in 500 read back. |
 
 "Sending" is the node's time in the kernel, the tunnel and interrupts. The sampler's own few percent are in it too. The first column's hosts were the quickest 459 of 489 and three larger ones, and the second's were not chosen.
-The second build also had [riding receipts](README.md) and keys in blocks, so the gain is not the routers' alone. The routers computed for 10% of their time, sent for 23%, lost 23% and were idle for 43%.
+The second build also had [receipts that ride](housekeeping.md) and keys in blocks, so the gain is not the routers' alone. The routers computed for 10% of their time, sent for 23%, lost 23% and were idle for 43%.
 
 Stocking has no tail, because each client keeps a fixed number of batches open, and every batch waits for its slowest shard. It measures a round trip, not what the hosts could carry.
 
@@ -44,23 +44,23 @@ Stocking has no tail, because each client keeps a fixed number of batches open, 
 ### Before routers: the hosts were busy, and with the network
 
 **A host that all others want is lost for good.** Each host had a connection to every other, and its tunnel took more of the core than its node did. We had guessed at first contacts, but a dial between machines took 9 ms at the median
-and 105 at worst 1%, which is not seconds. The cause is a loop. A host that falls behind is pinged, dialed again and asked through others by all 461 peers, and that keeps it behind.
+and 105 ms for the slowest 1%, which is not seconds. The cause is a loop. A host that falls behind is pinged, dialed again and asked through others by all 461 peers, and that keeps it behind.
 
-- At founding, the directory's first host came two minutes late. Its partners then had 6,000 sockets each, open or closing, and no idle time, and the three never heard each other. An ordinary host dialed 190 times a second with no load at all.
+- At founding, the directory's first host came a minute late. One of its partners then had 6,000 sockets, open or closing, and no idle time, and the three never heard each other. An ordinary host dialed 190 times a second with next to no load.
   Starting the directory first did not help: it stopped leading as soon as the others came.
 - At the peak, the slowest hosts made a commit every 5 s and refused up to 1,800 requests a second. The directory split 46 shards, though no host had room for them.
-- Six minutes after the load had ended, one trio still had no lasting leader, 2,000 sockets and no idle time, while the median host was 77% idle. The audit's first pass found 445 reminders unfired in its sample. Its second found none, apart from
+- Seven minutes after the load had ended, one trio still had no lasting leader, 2,000 sockets and no idle time, while the median host was 77% idle. The audit's first pass found 445 reminders unfired in its sample. Its second found none, apart from
   those that it could not read from that trio.
 
 Two of the 500 machines were faulty, and were replaced before the load. A new trio needs all three of its hosts, and no new node is healthy until every shard has a leader, so one bad machine holds up a founding.
 
 ### With routers: the hosts wait, and placement makes the tail
 
-The median host was a third idle, and its commits took under twice the limit. A checkout's five commits account for about 45 ms of the 185 that a saga took besides its provider. **So a hop between shards costs about 30 ms, against a limit of 3.**
+The median host was a third idle, and its commits took under twice the limit. Five commits, each with a wait as long for the one before, account for about 45 ms of the 185 that a saga took besides its provider. **So a hop between shards costs about 30 ms, against a limit of 3.**
 
 The last ones were not the machines that lost most time to their neighbours. They were those that the cluster itself kept disturbing:
 
-- Hosts were judged slow 679 times. One that took its shard back led it for 3 to 5 s, with code that it had never compiled, took up to 5.6 s over a saga, and was judged slow again.
+- Hosts were judged slow 679 times. One that took its shard back led it for 3 to 12 s, took up to 5.6 s over a saga, and was judged slow again. We suspect that it never leads for long enough to compile a leader's code.
 - About 60 hosts therefore led nothing at any moment, while their partners led twice their share.
 - The directory split 216 shards and moved about 180, under a load that the first 480 carried. Some hosts ended up leading five.
 
