@@ -1,8 +1,10 @@
 """Three bursts of 300,000 reminders fall due on an otherwise idle cluster. The first warms the code, and the second is the yardstick.
 As the third falls due, every shard is handed to another node. CONTROL=1 leaves the hand-overs out."""
+import glob
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
-from harness import *
+from harness import BASE, CONTROL, Cluster, need, until, verdict
 
 COUNT = 300_000
 c = Cluster(
