@@ -79,6 +79,20 @@ tests:
           - {labels: '{alertname="SkaldBackupOld",job="stopped"}', value: 1}
           - {labels: '{alertname="SkaldBackupOld",job="never"}', value: 1}
 
+  - name: an archive that one node holds back fires, but not one that keeps up
+    interval: 15s
+    input_series:
+      - {series: 'up{job="skald",instance="n1"}', values: 1x40}
+      - {series: 'skald_archive_restorable_seconds{job="level"}', values: 0+15x40}
+      - {series: 'skald_archive_restorable_seconds{job="behind",instance="n1"}', values: 0+15x40}
+      - {series: 'skald_archive_restorable_seconds{job="behind",instance="n2"}', values: 0+15x8 120x31}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 7m, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="SkaldArchiveBehind",job="behind"}', value: 1}
+
   - name: a shard with no live replica is missed
     interval: 15s
     input_series:

@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: The last whole backup is over twice as old as the schedule allows, or there is none.
           runbook: the-last-backup-is-old
+      - alert: SkaldArchiveBehind
+        expr: time() - min by (job) (skald_archive_restorable_seconds) > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The latest second that can be restored is over a minute old.
+          runbook: the-archive-is-behind
       - alert: SkaldRecovering
         expr: max by (job) (max_over_time(skald_shard_recovering[30s])) > 0
         labels: {severity: warning}

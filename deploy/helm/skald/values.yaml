@@ -50,6 +50,7 @@ backup:
   region: ""
   keep: ""
   rate: ""
+  continuous: "" # true to restore any second
 
 # These go to the nodes' pods as they are.
 env: []

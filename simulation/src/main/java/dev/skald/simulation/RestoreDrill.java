@@ -40,6 +40,7 @@ final class RestoreDrill {
   private final RandomGenerator random;
   private final Snapshot.Taker taker;
   private final boolean fromCopy;
+  private final @Nullable ArchiveDrill archive;
   private @Nullable Snapshot backup;
 
   /** The sagas that clients knew of before the backup began. */
@@ -48,12 +49,16 @@ final class RestoreDrill {
   /** Clients that were writing while it was taken. */
   private List<WritesInTurn> writers = List.of();
 
-  RestoreDrill(World world, CheckoutLoad checkouts, Set<Fault> faults) {
+  /** With an {@code archive}, it restores some second after the backup. */
+  RestoreDrill(
+      World world, CheckoutLoad checkouts, Set<Fault> faults, @Nullable ArchiveDrill archive) {
+    this.archive = archive;
     this.world = world;
     this.checkouts = checkouts;
     random = world.cluster().newRandom();
     // A copy may have only one bad disk in each shard.
-    fromCopy = random.nextBoolean() && !faults.contains(Fault.LOST_STORE_AND_OLD_DISK);
+    fromCopy =
+        random.nextBoolean() && archive == null && !faults.contains(Fault.LOST_STORE_AND_OLD_DISK);
     taker = new Snapshot.Taker(world.cluster());
   }
 
@@ -90,6 +95,10 @@ final class RestoreDrill {
       writers = writing;
       Invariant.BACKUPS_SHOW_ONE_MOMENT.requireEqual(
           "What is amiss", backup.disagreement(), Optional.empty());
+      if (archive != null) {
+        archive.add(backup);
+        archive.runFor(1000); // So that the clients write across the next second too.
+      }
     } catch (IOException spoiled) {
       world.cluster().trace().note(() -> "the backup fails: " + spoiled.getMessage());
     } finally {
@@ -122,7 +131,7 @@ final class RestoreDrill {
                 .withCopies(nodes >= 5 ? 5 : 3),
             random.nextLong(),
             reader,
-            backup);
+            archive == null || backup == null ? backup : archive.rollForward(backup));
     // Later than every saga's deadline, and sooner than any is forgotten.
     cluster.time().skip(Duration.ofMinutes(20).toMillis());
     LogWatch.watch(cluster);

@@ -75,11 +75,15 @@ final class Run {
   /** One seed in this many rolls between two builds of the application. */
   private static final int DEPLOY_EVERY = 4;
 
+  /** Four seeds in this many keep a continuous archive, and restore each of its seconds. */
+  private static final int ARCHIVE_EVERY = 11;
+
   /** What a seed came to. The hash is of its whole trace. */
   record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
 
   private final Recipe recipe;
   private final boolean deploys;
+  private final boolean archives;
   private final World world;
   private final Timeline time;
   private final RandomGenerator random;
@@ -89,6 +93,7 @@ final class Run {
   private Run(Recipe recipe, long seed, @Nullable Consumer<String> reader) {
     this.recipe = recipe;
     deploys = seed % DEPLOY_EVERY == 0;
+    archives = seed % ARCHIVE_EVERY < 4;
     UnaryOperator<App> indexed = app -> seed % INDEX_EVERY == 0 ? Indexes.addTo(app) : app;
     world =
         World.found(
@@ -167,8 +172,11 @@ final class Run {
     // A clock that is a day fast ends the secret behind idempotency keys early, as it may.
     boolean drills = restores && !recipe.faults().contains(Fault.CLOCK_STEP);
     List<Load> loads = chooseLoads(drills);
+    ArchiveDrill archive = archives ? new ArchiveDrill(world.cluster()) : null;
     RestoreDrill drill =
-        drills ? new RestoreDrill(world, (CheckoutLoad) loads.getFirst(), recipe.faults()) : null;
+        drills
+            ? new RestoreDrill(world, (CheckoutLoad) loads.getFirst(), recipe.faults(), archive)
+            : null;
     // A wrong clock can end a cursor's retention.
     if (!drills && !recipe.faults().contains(Fault.CLOCK_STEP) && random.nextInt(3) == 0) {
       loads.addAll(FeedLoad.ofEachType(world.client(), world.cluster()));
@@ -182,11 +190,16 @@ final class Run {
     if (recipe.faults().contains(Fault.RESIZE)) {
       new Reshaper(world.cluster()).keep(5);
     }
-    drive(loads, drill == null ? time::runFor : drill::backUpFor);
+    drive(
+        loads, drill != null ? drill::backUpFor : archive != null ? archive::runFor : time::runFor);
     nemesis.heal();
     world.provider().setMoods(() -> Provider.Mood.NORMAL);
     if (drill != null) {
       drill.ensureBackup();
+    }
+    if (archive != null) {
+      archive.finish();
+      archive.audit();
     }
     settle();
     finishWork(loads);

@@ -145,6 +145,7 @@ final class NodeViews implements Views {
           ObjectNode view = heading(self, true).put("healthy", healthy()).put("steady", steady());
           view.put("cluster", node.config.cluster());
           view.put("code", Long.toHexString(ApplicationCode.hashOfThisProcess()));
+          node.backups.restorable().ifPresent(time -> view.put("restorable", time));
           view.put("retentionMillis", node.config.retention().toMillis());
           view.putPOJO("keys", clusterMap.agreement().keys());
           view.put("history", clusterMap.history().toString());

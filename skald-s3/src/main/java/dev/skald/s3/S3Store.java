@@ -9,6 +9,8 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +18,10 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 
-/** A prefix of a bucket, for one thread. The client repeats requests that fail in passing. */
+/** A prefix of a bucket. The client repeats requests that fail in passing. */
 final class S3Store implements ObjectStore {
   /** S3 takes 10,000 parts of at least 5 MiB, so a file may have 80 GiB. */
   private static final int PART_BYTES = 8 << 20;
@@ -38,12 +41,25 @@ final class S3Store implements ObjectStore {
 
   @Override
   public List<String> list(String start) throws IOException {
+    return list(start, list -> {}, path -> true);
+  }
+
+  @Override
+  public List<String> list(String start, String from, String to) throws IOException {
+    return list(start, list -> list.startAfter(keyOf(from)), path -> path.compareTo(to) < 0);
+  }
+
+  private List<String> list(
+      String start, Consumer<ListObjectsV2Request.Builder> options, Predicate<String> goesOn)
+      throws IOException {
     try {
       return client
-          .listObjectsV2Paginator(list -> list.bucket(address.bucket()).prefix(keyOf(start)))
+          .listObjectsV2Paginator(
+              list -> options.accept(list.bucket(address.bucket()).prefix(keyOf(start))))
           .contents()
           .stream()
           .map(object -> object.key().substring(address.prefix().length()))
+          .takeWhile(goesOn)
           .toList();
     } catch (SdkException e) {
       throw failure("list", "", e);

@@ -9,11 +9,14 @@ import dev.skald.cli.local.ClusterFile;
 import dev.skald.cli.local.ClusterOptions;
 import dev.skald.cli.local.FolderCommand;
 import dev.skald.cli.local.Preflight;
+import dev.skald.core.archive.Course;
 import dev.skald.core.port.DamagedException;
 import dev.skald.model.deploy.Manifest;
+import dev.skald.model.json.Notations;
 import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.BucketAccess;
+import dev.skald.node.backup.RestorePoint;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.RestoredFolder;
@@ -22,9 +25,13 @@ import dev.skald.node.storage.folder.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -76,6 +83,15 @@ public final class RestoreCommand extends FolderCommand {
   private @Nullable String name;
 
   @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = {
+        "Which second of a bucket's archive, such as 2030-01-31T14:02:59Z.",
+        "Default: the latest that every shard has, unless --backup is given."
+      })
+  private @Nullable String at;
+
+  @Option(
       names = "--force",
       description =
           "Take a --classpath that can't read or finish all that is stored, or can't be checked.")
@@ -108,6 +124,9 @@ public final class RestoreCommand extends FolderCommand {
     }
     if (!(source.backups instanceof BackupPlace.Bucket)) {
       bucketOptions.requireNone();
+      if (at != null) {
+        throw new ConfigException("--at needs a bucket with a continuous archive: --from s3://...");
+      }
     }
     requireEmpty();
     boolean whole = false;
@@ -138,26 +157,62 @@ public final class RestoreCommand extends FolderCommand {
   private Restored fromFolder(Path from) throws IOException, InterruptedException {
     try (BackupFolder folder = BackupFolder.forReading(from)) {
       String chosen = choose(folder);
-      return new Restored("backup " + chosen, restoreHere(folder.read(chosen), folder));
+      return new Restored("backup " + chosen, restoreHere(folder.read(chosen), null, folder));
     }
   }
 
   private Restored fromBucket(BucketAccess from) throws IOException, InterruptedException {
     try (BackupBucket bucket = BackupBucket.forReading(from)) {
-      String chosen = choose(bucket);
-      BackupStore.Contents backup = bucket.read(chosen);
+      RestorePoint point = choosePoint(bucket);
+      BackupStore.Contents backup = withItsCode(point, bucket);
+      List<Course> courses = point.courses().isEmpty() ? null : point.courses();
       if (!nodesDownload()) {
-        return new Restored("backup " + chosen, restoreHere(backup, bucket));
+        return new Restored(point.describe(), restoreHere(backup, courses, bucket));
       }
-      ClusterFile cluster = prepare(backup, bucket);
-      RestoreFile file =
-          new RestoreFile(
-              cluster.id().orElseThrow(), from.address(), chosen, plan(cluster, backup));
+      ClusterFile cluster = prepare(backup, courses, bucket);
+      RestorePlan plan = plan(cluster, backup, courses);
       for (ClusterFile.Node node : cluster.nodes()) {
-        file.writeBeside(Path.of(node.config()));
+        Path config = Path.of(node.config());
+        RestorePlan own = plan.forNode(NodeConfig.load(config));
+        new RestoreFile(cluster.id().orElseThrow(), from.address(), point.backup(), own)
+            .writeBeside(config);
       }
-      return new Restored("backup " + chosen, complete(cluster));
+      return new Restored(point.describe(), complete(cluster));
     }
+  }
+
+  private RestorePoint choosePoint(BackupBucket bucket) throws IOException {
+    if (at != null) {
+      Instant time = timeIn(at);
+      List<String> bases = name == null ? namesIn(bucket) : List.of(choose(bucket));
+      return RestorePoint.at(bucket, bases, time, this::warn);
+    }
+    String chosen = choose(bucket);
+    return name == null
+        ? RestorePoint.latest(bucket, chosen, this::warn)
+        : RestorePoint.of(chosen, bucket.read(chosen));
+  }
+
+  private static Instant timeIn(String text) {
+    try {
+      return Instant.ofEpochMilli(
+          OffsetDateTime.parse(Notations.isoTime(text.strip())).toInstant().toEpochMilli());
+    } catch (DateTimeException | ArithmeticException notATime) {
+      throw new ConfigException(
+          "--at must be a time with its zone, such as 2030-01-31T14:02:59Z", notATime);
+    }
+  }
+
+  /** The base's own code may not read what a later build has stored. */
+  private BackupStore.Contents withItsCode(RestorePoint point, BackupBucket bucket)
+      throws IOException {
+    Optional<BackupStore.Contents> found = point.withItsCode(bucket);
+    if (found.isEmpty() && !options.namesCode() && !point.base().origin().classpath().isEmpty()) {
+      throw new ConfigException(
+          "A deploy came after backup %s, and no backup has the code that ran at %s. Give the newer build with --classpath"
+              .formatted(point.backup(), Instant.ofEpochMilli(point.time())));
+    }
+    return found.orElse(point.base());
   }
 
   private boolean nodesDownload() {
@@ -168,7 +223,8 @@ public final class RestoreCommand extends FolderCommand {
     Path work = claimDir().resolve("backup-of-copy");
     ClusterFile cluster;
     try (BackupFolder folder = BackupFolder.forWriting(work)) {
-      cluster = restoreHere(Copies.backUp(copy, oneStop, folder, work.resolve("nodes")), folder);
+      cluster =
+          restoreHere(Copies.backUp(copy, oneStop, folder, work.resolve("nodes")), null, folder);
     }
     Folders.delete(work);
     return new Restored("the copy in " + copy, cluster);
@@ -200,11 +256,17 @@ public final class RestoreCommand extends FolderCommand {
     }
   }
 
-  private String choose(BackupStore store) throws IOException {
+  private static List<String> namesIn(BackupStore store) throws IOException {
     List<String> names = store.names();
     if (names.isEmpty()) {
       throw new ConfigException(store.describe("") + " holds no backup");
-    } else if (name != null && !names.contains(name)) {
+    }
+    return names;
+  }
+
+  private String choose(BackupStore store) throws IOException {
+    List<String> names = namesIn(store);
+    if (name != null && !names.contains(name)) {
       throw new ConfigException("There is no backup " + name + "; there are " + names);
     }
     try {
@@ -257,7 +319,9 @@ public final class RestoreCommand extends FolderCommand {
   }
 
   /** Writes all of the new cluster but its data and {@code cluster.json}. */
-  private ClusterFile prepare(BackupStore.Contents backup, BackupStore store) throws IOException {
+  private ClusterFile prepare(
+      BackupStore.Contents backup, @Nullable List<Course> courses, BackupStore store)
+      throws IOException {
     BackupStore.Origin origin = settingsKey.open(backup.origin(), options.givenApp().keySet());
     Path code = claimDir().toRealPath().resolve("code-from-backup");
     boolean deployed = options.namesCode();
@@ -267,21 +331,23 @@ public final class RestoreCommand extends FolderCommand {
     }
     options.appChangedFrom(origin).forEach(name -> changes.add("restore changed app." + name));
     options.inherit(origin, deployed ? "" : Origins.unpack(origin, store, code), example);
-    options.keepGrowing(origin, backup.shards().size());
+    options.keepGrowing(origin, (courses == null ? backup.shards() : courses).size());
     ClusterFile cluster = options.prepareWithoutData(dir, example);
     Folders.delete(code);
     return cluster;
   }
 
-  private RestorePlan plan(ClusterFile cluster, BackupStore.Contents backup)
+  private RestorePlan plan(
+      ClusterFile cluster, BackupStore.Contents backup, @Nullable List<Course> courses)
       throws IOException, InterruptedException {
     return new RestorePlan(
-        changes, options.namesCode() ? buildToCheck(cluster, backup.format()) : null);
+        changes, options.namesCode() ? buildToCheck(cluster, backup.format()) : null, courses);
   }
 
-  private ClusterFile restoreHere(BackupStore.Contents backup, BackupStore store)
+  private ClusterFile restoreHere(
+      BackupStore.Contents backup, @Nullable List<Course> courses, BackupStore store)
       throws IOException, InterruptedException {
-    ClusterFile cluster = prepare(backup, store);
+    ClusterFile cluster = prepare(backup, courses, store);
     List<NodeConfig> configs =
         cluster.nodes().stream().map(node -> NodeConfig.load(Path.of(node.config()))).toList();
     if (configs.stream().map(config -> config.data().normalize()).distinct().count()
@@ -290,7 +356,7 @@ public final class RestoreCommand extends FolderCommand {
           "These settings give several nodes one data folder here; leave out --set data, and move"
               + " each node's folder afterwards");
     }
-    RestorePlan plan = plan(cluster, backup);
+    RestorePlan plan = plan(cluster, backup, courses);
     for (NodeConfig config : configs) {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());

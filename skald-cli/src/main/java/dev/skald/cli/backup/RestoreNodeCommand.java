@@ -40,7 +40,7 @@ public final class RestoreNodeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     NodeConfig config = NodeConfig.loadOwn(file);
     RestoreFile restore = RestoreFile.readBeside(file, config.cluster());
     RestoringMark mark = new RestoringMark(config);
@@ -54,7 +54,7 @@ public final class RestoreNodeCommand implements Callable<Integer> {
   }
 
   private void download(NodeConfig config, RestoreFile restore, RestoringMark mark)
-      throws IOException, InterruptedException {
+      throws IOException {
     try (BackupBucket bucket = BackupBucket.forReading(secrets.accessTo(restore.from()))) {
       BackupStore.Contents backup = bucket.read(restore.backup());
       if (mark.isHalfDone()) {

@@ -1,10 +1,12 @@
 package dev.skald.cli.backup;
 
+import dev.skald.core.archive.Course;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Restore;
 import dev.skald.core.host.RestoreCheck;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.json.Json;
+import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.RestoredFolder;
@@ -12,6 +14,8 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +23,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes how the new cluster differs from the old one
  * @param build the code that must be able to read the backup, or null if that is not to be checked
+ * @param courses each shard's way through the archive, or null for the backup as it is
  */
-record RestorePlan(List<String> changes, @Nullable Manifest build) {
+record RestorePlan(List<String> changes, @Nullable Manifest build, @Nullable List<Course> courses) {
+  /** Without the steps of other nodes' shards, of which a large cluster has millions. */
+  RestorePlan forNode(NodeConfig config) {
+    if (courses == null) {
+      return this;
+    }
+    List<ShardSpec> shards = restoreOf(config, courses).shards();
+    List<Course> own =
+        IntStream.range(0, shards.size())
+            .mapToObj(
+                i ->
+                    shards.get(i).isOn(config.node())
+                        ? courses.get(i)
+                        : courses.get(i).withoutSteps())
+            .toList();
+    return new RestorePlan(changes, build, own);
+  }
+
+  private static Restore restoreOf(NodeConfig config, List<Course> shards) {
+    return new Restore(
+        shards.stream().map(Course::cut).toList(),
+        config.clusterMap().nodes().subList(0, config.founders()),
+        config.topology(),
+        Json.fingerprint(Json.write(config.cluster())));
+  }
+
   /**
    * Fills these nodes' data folders, which have been claimed. Fails if the build meets an obstacle.
    */
   void fill(List<NodeConfig> nodes, List<BackupStore.Shard> saved, BackupStore backups)
-      throws IOException, InterruptedException {
+      throws IOException {
     RestoreCheck check = build == null ? null : new RestoreCheck(build);
     Set<Integer> checked = new HashSet<>();
     for (NodeConfig node : nodes) {
@@ -39,13 +69,14 @@ record RestorePlan(List<String> changes, @Nullable Manifest build) {
       BackupStore backups,
       @Nullable RestoreCheck check,
       Set<Integer> checked)
-      throws IOException, InterruptedException {
-    Restore restore =
-        new Restore(
-            saved.stream().map(BackupStore.Shard::cut).toList(),
-            config.clusterMap().nodes().subList(0, config.founders()),
-            config.topology(),
-            Json.fingerprint(Json.write(config.cluster())));
+      throws IOException {
+    List<Course> all =
+        courses != null
+            ? courses
+            : IntStream.range(0, saved.size())
+                .mapToObj(i -> new Course(saved.get(i).cut(), i, List.of()))
+                .toList();
+    Restore restore = restoreOf(config, all);
     restore.note(changes);
     List<ShardSpec> shards = restore.shards();
     try (RestoredFolder data =
@@ -54,16 +85,22 @@ record RestorePlan(List<String> changes, @Nullable Manifest build) {
       for (int i = 0; i < shards.size(); i++) {
         ShardSpec shard = shards.get(i);
         if (shard.isOn(config.node())) {
-          List<String> files = saved.get(i).files();
+          Course course = all.get(i);
+          BackupStore.Shard base = saved.get(course.base());
           data.add(
               shard.id(),
-              saved.get(i).cut().parts(),
-              part -> backups.openFile(files.get(part)),
-              (store, done) -> {
+              base.cut().parts(),
+              part -> backups.openFile(base.files().get(part)),
+              (store, waiter) -> {
+                if (backups instanceof BackupBucket bucket && !course.steps().isEmpty()) {
+                  course.replay(store, bucket.archive().sourceOf(course.steps()), waiter);
+                }
                 if (check != null && checked.add(shard.id())) {
                   check.add(shard, store);
                 }
-                restore.adapt(shard, store, done);
+                CompletableFuture<Boolean> adapted = new CompletableFuture<>();
+                restore.adapt(shard, store, () -> adapted.complete(true));
+                waiter.await(adapted);
               });
           List<String> obstacles = check == null ? List.of() : check.obstacles();
           if (!obstacles.isEmpty()) {

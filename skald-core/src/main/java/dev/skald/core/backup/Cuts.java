@@ -1,6 +1,7 @@
 package dev.skald.core.backup;
 
 import dev.skald.core.memory.Budget;
+import dev.skald.core.state.BatchOutline;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
@@ -9,6 +10,7 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A leader's part in cutting all shards consistently, by Lai and Yang's algorithm.
@@ -93,6 +95,17 @@ public final class Cuts {
     Input in = new Input(stored.bytes());
     long latest = in.varlong();
     return in.remaining() > 0 ? in.varlong() : latest;
+  }
+
+  /** The last whole second up to that time. The archive has a cut at each. */
+  public static long secondOf(long time) {
+    return time - Math.floorMod(time, 1000);
+  }
+
+  /** The cut that a batch ends in, if any. */
+  public static OptionalLong reachedBy(byte[] batch) {
+    Input row = BatchOutline.valueIn(batch, KEY);
+    return row == null ? OptionalLong.empty() : OptionalLong.of(row.varlong());
   }
 
   /** Whether a frame with that stamp may be taken in now. */

@@ -1,5 +1,6 @@
 package dev.skald.core.environment;
 
+import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.lease.Leases;
@@ -29,7 +30,8 @@ public record Environment(
     long run,
     Leases leases,
     LingeringWork lingering,
-    VitalsBoard vitals) {
+    VitalsBoard vitals,
+    ArchiveQueue archive) {
 
   /** For a node that has just started. */
   public Environment(
@@ -56,7 +58,8 @@ public record Environment(
         run,
         new Leases(clusterMap, leaders, run),
         new LingeringWork(),
-        new VitalsBoard());
+        new VitalsBoard(),
+        new ArchiveQueue());
   }
 
   /** Its sizes are one replica's share, which shrinks as the node gains replicas. */

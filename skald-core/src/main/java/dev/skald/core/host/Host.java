@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
@@ -141,6 +142,10 @@ public final class Host {
 
   public CutReader cuts() {
     return new CutReader(this::workerOf);
+  }
+
+  public ArchiveQueue archive() {
+    return env.archive();
   }
 
   public Worker worker(int loop) {

@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.backup.Archived;
 import dev.skald.core.backup.LastBuild;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.ShardCut;
@@ -85,6 +86,7 @@ public final class Restore {
     Builds.forgetNodes(rows);
     Placement.put(rows, shard);
     rows.delete(UpperHalf.KEY); // The halves may no longer share a node, and both have their rows.
+    rows.delete(Archived.KEY);
     OldRestoration.takeOver(rows, backupAt);
     Restores restores = new Restores(rows);
     restores.begin(backupAt);

@@ -14,6 +14,9 @@ final class CutWait {
   /** Clocks that are further off than this cost clients' order, and not the shard's service. */
   private static final long LONGEST_MILLIS = 2000;
 
+  /** The same for the archive's cuts, which come every second. */
+  private static final long LONGEST_RECURRING_MILLIS = 250;
+
   private final BatchContext context;
 
   /** The time to wait for, or 0. */
@@ -27,9 +30,9 @@ final class CutWait {
     this.context = context;
   }
 
-  void begin(long cut) {
+  void begin(long cut, boolean forBackup) {
     until = cut + MARGIN_MILLIS;
-    endsAt = context.loop.millis() + LONGEST_MILLIS;
+    endsAt = context.loop.millis() + (forBackup ? LONGEST_MILLIS : LONGEST_RECURRING_MILLIS);
   }
 
   /** Whether it goes on. If so, the loop has another round when it may have ended. */

@@ -38,8 +38,8 @@ final class Cutter {
     cuts = context.cuts;
     hold = new CutHold(context);
     wait = new CutWait(context);
-    wait.begin(cuts.latest()); // The last leader may have been waiting.
     appointment = Appointment.in(context.rows);
+    beginWait(); // The last leader may have been waiting.
     admitted = context.env.clusterMap().founding();
     followMap();
   }
@@ -72,7 +72,22 @@ final class Cutter {
     if (appointment != null && context.now() >= appointment.cut()) {
       cuts.reach(appointment.cut());
     }
+    if (context.env.archive().isOpen() && context.rows.writes(Format.V6)) {
+      cutEachSecond();
+    }
     return cuts.latest() == cuts.latestSealed();
+  }
+
+  private void cutEachSecond() {
+    if (appointment == null) {
+      appointment = new Appointment(backups(), 0, here()).putIn(context.rows);
+    }
+    // A fast clock's cut would reach every shard, and none could cut again until that time.
+    cuts.reach(Cuts.secondOf(context.time.certain() ? context.now() : context.time.date()));
+  }
+
+  private void beginWait() {
+    wait.begin(cuts.latest(), appointment != null && appointment.cut() == cuts.latest());
   }
 
   void take(RequestFrames.Caller caller, Request.OfCut request) {
@@ -139,7 +154,7 @@ final class Cutter {
   /** Seals the open batch with {@code sealer}, and gives what that gave. */
   byte[] seal(Supplier<byte[]> sealer) {
     if (cuts.latest() > cuts.latestSealed()) {
-      wait.begin(cuts.latest());
+      beginWait();
       if (hold.armed()) {
         toKeep = cuts.latest();
       } else if (appointment != null

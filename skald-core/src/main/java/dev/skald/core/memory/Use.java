@@ -49,6 +49,9 @@ public enum Use {
   /** Spilled sagas' rows that stay decoded, since they will soon be read again. */
   KEPT_ROWS(16),
 
+  /** Committed batches on their way to the archive. The rest are read from the log later. */
+  ARCHIVE(16),
+
   /** Outside calls in flight, with their requests' bodies. */
   CALLS(12);
 

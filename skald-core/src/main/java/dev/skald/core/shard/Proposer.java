@@ -33,7 +33,12 @@ final class Proposer {
    * @param rangeEnd where the shard's hashes end
    */
   record Speculation(
-      Leader leader, OpenRequests openRequests, Mover mover, Splitter splitter, int rangeEnd) {
+      Leader leader,
+      OpenRequests openRequests,
+      Mover mover,
+      Splitter splitter,
+      Archiver archiver,
+      int rangeEnd) {
     /** Whether the leader has filled its last batch. */
     boolean closing() {
       return mover.closing() || splitter.closing();
@@ -333,6 +338,7 @@ final class Proposer {
       return;
     }
     current.leader().tick();
+    current.archiver().tick();
     BooleanSupplier woundDown = () -> current.leader().windDownCalls(WIND_DOWN_MILLIS);
     if (free && unchanging(current) && !checkpoints.backlogged()) {
       current.splitter().tick(woundDown);
@@ -363,6 +369,7 @@ final class Proposer {
   private void dropSpeculation(int nextLeader) {
     if (speculation != null) {
       speculation.leader().close(nextLeader);
+      speculation.archiver().close();
       speculation = null;
     }
   }

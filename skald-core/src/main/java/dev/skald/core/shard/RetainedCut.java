@@ -1,12 +1,15 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.backup.Mark;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.context.Context;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
+import dev.skald.model.wire.Format;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -45,7 +48,7 @@ public final class RetainedCut {
   }
 
   /** {@code state} must be exactly that of the cut. */
-  void take(long cut, ShardSpec shard, CommittedState state, CheckpointPolicy checkpoints) {
+  void take(long cut, Context context, CommittedState state, CheckpointPolicy checkpoints) {
     discard();
     if (!checkpoints.saveNow()) {
       return;
@@ -54,12 +57,15 @@ public final class RetainedCut {
     askedAt = loop.millis();
     Position position = state.position();
     long time = state.time();
+    ShardSpec shard = context.shard;
+    Mark mark = context.rows.writes(Format.V6) ? Archiver.markOf(context, state) : null;
     // A store works in order, so this sees that checkpoint and no later one.
     store.export(
         export -> {
           if (export != null && number == cut && export.position().equals(position)) {
             files = export;
-            description = new ShardCut(cut, shard.id(), shard.end(), node, time, export.parts());
+            description =
+                new ShardCut(cut, shard.id(), shard.end(), node, time, export.parts(), mark);
             return;
           }
           if (export != null) {

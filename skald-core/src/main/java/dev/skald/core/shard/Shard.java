@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.backup.Archived;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
 import dev.skald.core.environment.Environment;
@@ -31,6 +32,7 @@ import dev.skald.core.shard.Proposer.Speculation;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.UnreadableRowException;
 import dev.skald.core.state.UpperHalf;
 import dev.skald.core.time.ShardClock;
@@ -56,6 +58,8 @@ final class Shard implements Replica.Owner {
 
   /** How long a node that is stopping waits for outside calls, within its time to hand over. */
   private static final long LAST_CALLS_MILLIS = 2000;
+
+  private static final long ARCHIVE_REPORT_MILLIS = 500;
 
   private final Environment env;
   private final Loop loop;
@@ -84,6 +88,7 @@ final class Shard implements Replica.Owner {
   private boolean awaitsStart;
 
   private @Nullable SplitChild splitChild;
+  private long reportsAt = Long.MIN_VALUE;
   private int term;
   private boolean rejoined;
   private boolean closed;
@@ -320,6 +325,11 @@ final class Shard implements Replica.Owner {
           SplitEntry.isIn(payload) ? divide(position, SplitEntry.read(payload)) : payload);
     }
     checkpoints.applied();
+    env.archive().watcher().applied(spec.id(), payload, state);
+    Speculation speculation = speculation();
+    if (speculation != null) {
+      speculation.archiver().applied(position.index(), payload);
+    }
     env.rejoinPacer().applied(payload.length);
     hungCode.forgetQuarantined(state);
     if (proposer != null && proposer.proposing() && payload.length > 0) {
@@ -397,13 +407,14 @@ final class Shard implements Replica.Owner {
     Context context = new Context(env, begun, loop, state, clock, counters);
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
     Leader leader = new Leader(context, stoppages);
-    leader.onCutToKeep(number -> retainedCut.take(number, context.shard, state, checkpoints));
+    leader.onCutToKeep(number -> retainedCut.take(number, context, state, checkpoints));
     hungCode.forEach(leader::quarantine);
     return new Speculation(
         leader,
         new OpenRequests(),
         new Mover(context, replica, reconfiguration, spec, leadingTerm),
         new Splitter(context, replica, checkpoints, UpperHalf.in(state) != null),
+        new Archiver(context, state, log),
         context.shard.end());
   }
 
@@ -542,6 +553,7 @@ final class Shard implements Replica.Owner {
     expiry.tick(spec, clock, state, replica, this);
     deletions.tick(state, replica);
     retainedCut.tick();
+    reportToArchive();
     reconfiguration.tick();
     if (replica.fetching()) {
       env.rejoinPacer().mayFetch(spec.id(), loop.millis());
@@ -561,6 +573,18 @@ final class Shard implements Replica.Owner {
     }
     if (proposer != null && awaitsStart) {
       tryToStart(proposer);
+    }
+  }
+
+  /** Followers report too, so that a shard with no leader still holds the node's figure back. */
+  private void reportToArchive() {
+    if (env.archive().isOpen() && loop.millis() >= reportsAt) {
+      reportsAt = loop.millis() + ARCHIVE_REPORT_MILLIS;
+      if (spec.isOn(env.node()) && replica.caughtUp() && !replica.trailing()) {
+        env.archive().report(spec.id(), Archived.in(new Rows(state)));
+      } else {
+        env.archive().forget(spec.id());
+      }
     }
   }
 
@@ -645,6 +669,7 @@ final class Shard implements Replica.Owner {
     closed = true;
     checkpoints.close();
     retainedCut.discard();
+    env.archive().forget(spec.id());
     stopLeading(Replica.NOBODY);
     replica.close();
     env.leaders().observe(spec.id(), Leaders.NOBODY);

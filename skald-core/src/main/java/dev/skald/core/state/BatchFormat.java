@@ -185,6 +185,16 @@ final class BatchFormat {
     return new Input(in.array(), from, from + length);
   }
 
+  /** As {@link Batch#forFollowers}, without unpacking it. */
+  static boolean isForFollowers(byte[] batch) {
+    Input in = new Input(batch);
+    if (Header.read(in).format < FIRST_WITH_RECORDS) {
+      return true;
+    }
+    in.skip(Integer.BYTES);
+    return (in.u8() & FOR_FOLLOWERS) != 0;
+  }
+
   /** Covers all of the batch but the four bytes at {@code checksumAt}. */
   private static int checksum(byte[] batch, int checksumAt) {
     CRC32C crc = new CRC32C();

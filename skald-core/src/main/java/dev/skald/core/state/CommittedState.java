@@ -140,7 +140,8 @@ public final class CommittedState {
     return last.format();
   }
 
-  long batches() {
+  /** The number of the last batch. */
+  public long batches() {
     return last.number();
   }
 

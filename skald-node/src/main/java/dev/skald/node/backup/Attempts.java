@@ -39,9 +39,15 @@ public final class Attempts {
       List<T> results = new ArrayList<>();
       for (Future<T> made :
           subjects.stream().map(each -> threads.submit(() -> part.make(each))).toList()) {
-        results.add(made.get());
+        results.add(resultOf(made));
       }
       return results;
+    }
+  }
+
+  static <T> T resultOf(Future<T> work) throws IOException {
+    try {
+      return work.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
     } catch (InterruptedException e) {

@@ -124,11 +124,6 @@ public final class BackupBucket extends BackupStore {
     return last;
   }
 
-  /** When the latest backup was cut, in epoch milliseconds, or 0 if there is none. */
-  long latestTime() throws IOException {
-    return lastIntact().map(Contents::time).orElse(0L);
-  }
-
   /** -1 for a file that is not Skald's. */
   private static long cutOf(String file) {
     return FILE_NAME.matcher(file).matches() && file.contains("-")
@@ -229,11 +224,26 @@ public final class BackupBucket extends BackupStore {
         for (String pruned : superseded.backups()) {
           delete(WHOLE + pruned);
         }
+        pruneArchive(keep);
       }
     } catch (IOException | ConfigException e) {
       warnOfPruning(e, warn);
     }
     return name;
+  }
+
+  /** The archive's entries go with the backup that they follow. */
+  private void pruneArchive(int keep) throws IOException {
+    List<String> own = ownNames();
+    Optional<Contents> oldest =
+        own.isEmpty() ? Optional.empty() : readIfIntact(own.get(Math.max(0, own.size() - keep)));
+    if (oldest.isPresent()) {
+      archive().deleteUpTo(oldest.get());
+    }
+  }
+
+  public Archive archive() {
+    return new Archive(objects);
   }
 
   private static void warnOfPruning(Exception cause, Consumer<String> warn) {

@@ -58,18 +58,29 @@ public abstract class BackupStore implements AutoCloseable {
    *
    * @param founding see {@link Lineage}. Lists before format 5 lack it, and so must their
    *     checksums.
+   * @param build the hash of the code that every node ran, if they ran the same. Only a bucket's
+   *     lists have it, from format 6.
    */
   public record Contents(
       int format,
       Origin origin,
       List<Shard> shards,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String founding) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String founding,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String build) {
     public Contents(int format, Origin origin, List<Shard> shards) {
       this(format, origin, shards, null);
     }
 
-    private Contents with(Origin other) {
-      return new Contents(format, other, shards, founding);
+    public Contents(int format, Origin origin, List<Shard> shards, @Nullable String founding) {
+      this(format, origin, shards, founding, null);
+    }
+
+    Contents with(Origin other) {
+      return new Contents(format, other, shards, founding, build);
+    }
+
+    public List<ShardCut> cuts() {
+      return shards.stream().map(Shard::cut).toList();
     }
 
     long cut() {
@@ -221,7 +232,7 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   /** The last backup by name whose list is not damaged. */
-  protected Optional<Contents> lastIntact() throws IOException {
+  public Optional<Contents> lastIntact() throws IOException {
     for (String name : ownNames().reversed()) {
       Optional<Contents> contents = readIfIntact(name);
       if (contents.isPresent()) {
@@ -326,7 +337,7 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   /** Leaves out any backup that an operator has renamed. */
-  private List<String> ownNames() throws IOException {
+  protected List<String> ownNames() throws IOException {
     return names().stream().filter(BackupStore::isOwn).toList();
   }
 

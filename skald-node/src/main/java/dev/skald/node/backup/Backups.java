@@ -14,8 +14,11 @@ import dev.skald.node.monitor.Metrics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,12 @@ public final class Backups implements AutoCloseable {
   private final Jobs runs = new Jobs("skald-backup");
   private final Jobs uploads = new Jobs("skald-upload");
   private final @Nullable Schedule schedule;
+  private final @Nullable Shipper shipper;
+
+  /** The cut of the latest backup that the directory's leader has told of. */
+  private final AtomicLong toldBase = new AtomicLong();
+
+  private CompletableFuture<?> askingForBase = completedFuture(true);
 
   public Backups(NodeConfig config, Host host, Peers peers, Metrics metrics) {
     this.config = config;
@@ -46,6 +55,45 @@ public final class Backups implements AutoCloseable {
     metrics.gauge("skald.backup.every.seconds", () -> ofSchedule(own -> own.every().toSeconds()));
     metrics.gauge("skald.backup.last.seconds", () -> ofSchedule(Schedule::lastSeconds));
     metrics.counter("skald.backup.failures", () -> ofSchedule(Schedule::failures));
+    shipper = settings != null && settings.continuous() ? ship(settings, metrics) : null;
+  }
+
+  private Shipper ship(BackupSettings settings, Metrics metrics) {
+    Shipper started = new Shipper(host, () -> claim(new Schedule(settings).order()));
+    if (!host.clusterMap().isRouter(config.node())) {
+      metrics.gauge("skald.archive.restorable.seconds", () -> restorable().orElse(0) / 1000);
+    }
+    metrics.counter("skald.archive.shipped.bytes", started.bytes::get);
+    metrics.counter("skald.archive.failures", started.failures::get);
+    return started;
+  }
+
+  /**
+   * The latest time that all this node's shards can be restored to, in epoch milliseconds. That is
+   * the present if it has none, and is empty unless the archive is on.
+   */
+  public OptionalLong restorable() {
+    return shipper == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(host.archive().restorable(base()).orElseGet(System::currentTimeMillis));
+  }
+
+  private long base() {
+    return Math.max(toldBase.get(), ofSchedule(Schedule::base));
+  }
+
+  /** Repeated until the directory's leader has a backup that will do, and says so. */
+  private void askForBase() {
+    long after = host.archive().needsBaseAfter().orElse(-1);
+    if (after >= base() && host.leaderOf(0) >= 0 && askingForBase.isDone()) {
+      askingForBase =
+          peers
+              .query(host.leaderOf(0), Question.BACKUP_BASE, after)
+              .thenAccept(
+                  answer ->
+                      toldBase.accumulateAndGet(
+                          answer.result() == null ? 0 : answer.result().asLong(), Math::max));
+    }
   }
 
   private long ofSchedule(ToLongFunction<Schedule> figure) {
@@ -62,6 +110,7 @@ public final class Backups implements AutoCloseable {
 
   /** Call it every second or so. */
   public void tick() {
+    askForBase();
     Schedule own = schedule;
     if (own != null && own.countIfOverdue(System.nanoTime())) {
       LOG.warn("A backup is taking longer than \"every\", so the next is overdue");
@@ -83,14 +132,16 @@ public final class Backups implements AutoCloseable {
     try {
       BackupOrder order = own.order();
       try (BackupBucket bucket = claim(order)) {
-        own.sawLast(bucket.latestTime());
-        if (own.isDue(System.currentTimeMillis())) {
+        own.sawLast(bucket.lastIntact());
+        if (own.isDue(System.currentTimeMillis())
+            || own.lacksBase()
+            || (own.lacksCode() && !peers.isUpgrading(peers.builds(), Set.of()))) {
           report = take(order, bucket, note);
         }
       }
       failed = false;
     } finally {
-      own.ended();
+      own.ended(System.currentTimeMillis());
       if (failed) {
         own.failed(System.currentTimeMillis());
       }
@@ -109,7 +160,7 @@ public final class Backups implements AutoCloseable {
     if (taken.isPresent()) {
       LOG.info("{}", taken.get().report());
       if (schedule != null && schedule.isFor(order.to().address())) {
-        schedule.sawLast(taken.get().time());
+        schedule.sawLast(Optional.of(taken.get().contents()));
       }
     }
     return taken.map(Coordinator.Taken::report);
@@ -149,6 +200,10 @@ public final class Backups implements AutoCloseable {
     Question question = Question.of(text).orElseThrow();
     return switch (question) {
       case BACKUP_RUN -> run(question.subjectIn(text, Question.Run.class));
+      case BACKUP_BASE -> {
+        long after = question.subjectIn(text, Long.class);
+        yield completedFuture(Progress.of(ofSchedule(own -> own.needBaseAfter(after))));
+      }
       case BACKUP_DESCRIBE -> describe(question.subjectIn(text, Question.Cut.class));
       case BACKUP_UPLOAD -> upload(question.subjectIn(text, Upload.Order.class));
       case BACKUP_UPLOADED -> uploaded(question.subjectIn(text, String.class));
@@ -198,5 +253,8 @@ public final class Backups implements AutoCloseable {
   public void close() {
     runs.interrupt();
     uploads.interrupt();
+    if (shipper != null) {
+      shipper.close();
+    }
   }
 }

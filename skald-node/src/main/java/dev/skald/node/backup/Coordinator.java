@@ -4,6 +4,7 @@ import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.model.deploy.BuildsView;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Sha256;
 import dev.skald.node.backup.BackupBucket.Shareable;
 import dev.skald.node.backup.BackupStore.Contents;
@@ -31,8 +32,8 @@ import java.util.stream.Collectors;
 
 /** Runs one backup to a bucket: takes a cut, has each node upload its files, and lists it. */
 final class Coordinator {
-  /** A whole backup: what to tell the operator, and when it was cut. */
-  record Taken(String report, long time) {}
+  /** A whole backup: what to tell the operator, and its list. */
+  record Taken(String report, Contents contents) {}
 
   private final NodeConfig config;
   private final ClusterMap clusterMap;
@@ -74,18 +75,21 @@ final class Coordinator {
     long number = cut.shards().getFirst().number();
     BuildsView builds = peers.builds();
     Optional<Contents> last = bucket.lastCut(); // Only after the cut: see BackupBucket.
-    Origin origin = origin(isUpgrading(builds, cut), number, last);
+    Set<Integer> keepers = cut.shards().stream().map(ShardCut::node).collect(Collectors.toSet());
+    boolean upgrading = peers.isUpgrading(builds, keepers);
+    Origin origin = origin(upgrading, number, last);
     List<Upload.Result> uploads = upload(cut, last);
     List<Shard> shards =
         uploads.stream()
             .flatMap(upload -> upload.shards().stream())
             .sorted(Comparator.comparingInt(shard -> shard.cut().shard()))
             .toList();
-    Contents contents = new Contents(builds.format(), origin, shards, founding);
+    String build = upgrading || builds.format() < Format.V6 ? null : Schedule.ownBuild();
+    Contents contents = new Contents(builds.format(), origin, shards, founding, build);
     String name =
         bucket.complete(Instant.now(), contents, order.keep(), () -> requireLatest(number), note);
     long copied = uploads.stream().mapToLong(Upload.Result::copiedBytes).sum();
-    return new Taken(cut.report(name, copied), contents.time());
+    return new Taken(cut.report(name, copied), contents);
   }
 
   private void requireLatest(long cut) throws IOException {
@@ -141,24 +145,6 @@ final class Coordinator {
       }
     }
     return new Shareable(last.map(Contents::cut).orElse(0L), files);
-  }
-
-  /** Builds that differ only in their methods' bodies have one manifest, so files count too. */
-  private boolean isUpgrading(BuildsView builds, KeptCut cut) throws IOException {
-    if (builds.next() != null
-        || builds.nodes().stream().map(BuildsView.Node::build).distinct().count() > 1) {
-      return true;
-    }
-    Set<Integer> keepers = cut.shards().stream().map(ShardCut::node).collect(Collectors.toSet());
-    Set<Integer> nodes = new HashSet<>(keepers);
-    builds.nodes().forEach(node -> nodes.add(node.id()));
-    Map<Integer, String> code = peers.codeOf(nodes, keepers);
-    for (ShardCut shard : cut.shards()) {
-      if (!code.containsKey(shard.node())) {
-        throw new IOException(peers.nameOf(shard.node()) + " does not answer");
-      }
-    }
-    return Set.copyOf(code.values()).size() > 1;
   }
 
   /** In an upgrade this node's code may not read all that is stored, so it is left out. */

@@ -9,7 +9,8 @@ import java.util.ServiceLoader;
 
 /**
  * The encrypted objects under one prefix of a bucket. The module {@code skald-s3} implements this,
- * so that only applications which use it need its libraries. Paths are relative to the prefix.
+ * so that only applications which use it need its libraries. Paths are relative to the prefix. Any
+ * thread may use it, but only one may put.
  */
 public interface ObjectStore extends AutoCloseable {
   /** What {@link ServiceLoader} finds. */
@@ -41,6 +42,13 @@ public interface ObjectStore extends AutoCloseable {
 
   /** The paths that start with {@code start}. */
   List<String> list(String start) throws IOException;
+
+  /** Those of them that are between {@code from} and {@code to}, which a store may find sooner. */
+  default List<String> list(String start, String from, String to) throws IOException {
+    return list(start).stream()
+        .filter(path -> path.compareTo(from) > 0 && path.compareTo(to) < 0)
+        .toList();
+  }
 
   /**
    * Gives only bytes that were put, and fails if it can't give them all.

@@ -12,6 +12,7 @@ import dev.skald.node.api.Core;
 import dev.skald.node.peer.PeerQueries;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,10 +106,27 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
   }
 
   /**
-   * For each of these nodes that answers, the hash of its application's files, or empty. It is
-   * patient only with the {@code needed} ones.
+   * Whether a deploy has yet to reach every node. Builds that differ only in their methods' bodies
+   * have one manifest, so files count too. It fails unless the {@code needed} nodes answer.
    */
-  Map<Integer, String> codeOf(Set<Integer> nodes, Set<Integer> needed) throws IOException {
+  boolean isUpgrading(BuildsView builds, Set<Integer> needed) throws IOException {
+    if (builds.next() != null
+        || builds.nodes().stream().map(BuildsView.Node::build).distinct().count() > 1) {
+      return true;
+    }
+    Set<Integer> nodes = new HashSet<>(needed);
+    builds.nodes().forEach(node -> nodes.add(node.id()));
+    Map<Integer, String> code = codeOf(nodes, needed);
+    for (int node : needed) {
+      if (!code.containsKey(node)) {
+        throw new IOException(nameOf(node) + " does not answer");
+      }
+    }
+    return Set.copyOf(code.values()).size() > 1;
+  }
+
+  /** For each of these nodes that answers, the hash of its application's files, or empty. */
+  private Map<Integer, String> codeOf(Set<Integer> nodes, Set<Integer> needed) throws IOException {
     Map<Integer, CompletableFuture<Optional<byte[]>>> views = new TreeMap<>();
     for (int node : nodes) {
       views.put(node, askUpTo(needed.contains(node) ? MOST_ASKINGS : 1, node, PeerQueries.VIEW));

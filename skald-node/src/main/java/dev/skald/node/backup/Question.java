@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 enum Question {
   /** Takes a {@link Run}, for the directory's leader. Its result is a report for the operator. */
   BACKUP_RUN,
+  /** Takes the cut after which the archive needs a backup. Its result is the latest one's cut. */
+  BACKUP_BASE,
   /** Takes a {@link Cut}. Its result is a {@code ShardCut}. */
   BACKUP_DESCRIBE,
   /** Takes an {@link Upload.Order}. Its result is whether the upload has begun. */

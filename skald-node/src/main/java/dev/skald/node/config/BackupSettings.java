@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param key the file of the encryption key, or null if the environment has that
  * @param credentials the file of the store's credentials, or null if the environment has those
  * @param rate how many MB a second each node may upload
+ * @param continuous whether nodes also ship their commits, so that any second can be restored. It
+ *     costs a few percent of the highest rate and a put a second from each node, so it is off until
+ *     asked for: see journal/archive.md.
  */
 public record BackupSettings(
     BucketAddress to,
@@ -19,12 +22,14 @@ public record BackupSettings(
     @Nullable Path credentials,
     Duration every,
     int keep,
-    int rate) {
+    int rate,
+    boolean continuous) {
   public static final int KEEP_ALL = Integer.MAX_VALUE;
   public static final int DEFAULT_RATE = 50;
 
   static BackupSettings read(ConfigTable table, Function<String, Path> path) {
-    table.allowing("to", "endpoint", "region", "key", "credentials", "every", "keep", "rate");
+    table.allowing(
+        "to", "endpoint", "region", "key", "credentials", "every", "keep", "rate", "continuous");
     if (!table.has("every")) {
       throw table.wrong("every", "is missing");
     }
@@ -37,6 +42,7 @@ public record BackupSettings(
         table.has("credentials") ? path.apply("credentials") : null,
         table.duration("every", Duration.ZERO, "1s"),
         table.has("keep") ? table.number("keep", 1, 1_000_000) : KEEP_ALL,
-        table.has("rate") ? table.number("rate", 1, 1_000_000) : DEFAULT_RATE);
+        table.has("rate") ? table.number("rate", 1, 1_000_000) : DEFAULT_RATE,
+        table.flag("continuous"));
   }
 }

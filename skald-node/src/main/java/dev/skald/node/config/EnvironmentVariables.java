@@ -39,6 +39,7 @@ final class EnvironmentVariables {
   static void override(ObjectNode root) {
     VALUES.forEach((variable, key) -> set(root, key, value(variable)));
     NUMBERS.forEach((variable, key) -> set(root, key, number(value(variable))));
+    set(root, "backup.continuous", flag(value("SKALD_BACKUP_CONTINUOUS")));
     FILES.forEach(
         (variable, key) -> set(root, key, value(variable) == null ? null : "$" + variable));
   }
@@ -76,15 +77,22 @@ final class EnvironmentVariables {
     return text != null && text.matches("[0-9]{1,9}") ? Integer.valueOf(text) : text;
   }
 
+  /** So does what is neither true nor false. */
+  private static @Nullable Object flag(@Nullable String text) {
+    return text != null && text.matches("true|false") ? Boolean.valueOf(text) : text;
+  }
+
   private static void set(ObjectNode root, String key, @Nullable Object value) {
     int dot = key.indexOf('.');
     if (value == null) {
       return;
     }
     JsonNode node =
-        value instanceof Integer number
-            ? root.numberNode(number)
-            : root.stringNode(value.toString());
+        switch (value) {
+          case Integer number -> root.numberNode(number);
+          case Boolean flag -> root.booleanNode(flag);
+          default -> root.stringNode(value.toString());
+        };
     if (dot < 0) {
       root.set(key, node);
     } else if (!root.path(key.substring(0, dot)).isValueNode()) { // Which the reader will report.

@@ -1,17 +1,18 @@
 package dev.skald.node.storage;
 
+import dev.skald.core.archive.Course;
 import dev.skald.core.port.Store;
 import dev.skald.node.storage.folder.DataFolder;
 import dev.skald.node.storage.rocks.StorageLimits;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Fills the data folder of a node that has never run with stores from a backup. */
@@ -21,6 +22,11 @@ public final class RestoredFolder implements AutoCloseable {
   /** Gives the bytes of a shard's parts, by their numbers. */
   public interface Parts {
     InputStream open(int part) throws IOException;
+  }
+
+  /** Changes a store that has its files. */
+  public interface Adapter {
+    void adapt(Store store, Course.Waiter waiter) throws IOException;
   }
 
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -46,10 +52,10 @@ public final class RestoredFolder implements AutoCloseable {
 
   /**
    * Makes a shard's store from {@code files}, which hold {@code parts}, and checks every block.
-   * Then has {@code adapt} change it, and say when that is durable.
+   * Then has {@code adapter} change it.
    */
-  public void add(int shard, List<Store.Part> parts, Parts files, BiConsumer<Store, Runnable> adapt)
-      throws IOException, InterruptedException {
+  public void add(int shard, List<Store.Part> parts, Parts files, Adapter adapter)
+      throws IOException {
     Store store = storage.openStore(shard, Runnable::run);
     Store.Import arriving = store.beginImport(parts);
     for (int i = 0; i < parts.size(); i++) {
@@ -65,7 +71,15 @@ public final class RestoredFolder implements AutoCloseable {
       }
     }
     await(store, shard, arriving::install);
-    await(store, shard, done -> adapt.accept(store, () -> done.accept(true)));
+    adapter.adapt(
+        store,
+        saved ->
+            await(
+                store,
+                shard,
+                done -> {
+                  var unused = saved.thenRun(() -> done.accept(true));
+                }));
   }
 
   public void saveMap(byte[] map) {
@@ -75,8 +89,7 @@ public final class RestoredFolder implements AutoCloseable {
   }
 
   /** A store retries for ever on a full disk, which a command must not. */
-  private void await(Store store, int shard, Consumer<Consumer<Boolean>> work)
-      throws IOException, InterruptedException {
+  private void await(Store store, int shard, Consumer<Consumer<Boolean>> work) throws IOException {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     work.accept(result::complete);
     CompletableFuture<Object> outcome = CompletableFuture.anyOf(result, failure);
@@ -88,6 +101,9 @@ public final class RestoredFolder implements AutoCloseable {
         break;
       } catch (TimeoutException stillWorking) {
         // Look again whether the store is in trouble.
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("The restore was interrupted");
       } catch (ExecutionException e) {
         throw new IOException("Shard " + shard + " can't be restored: " + e.getCause(), e);
       }

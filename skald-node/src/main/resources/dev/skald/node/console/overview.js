@@ -30,7 +30,8 @@ export function overviewPage(state) {
       tile("Turns/s", count(now.turns), `from ${count(now.requests)} requests/s`),
       tile("Latency, p99", duration(now.p99), `median ${duration(now.p50)}`),
       tile("Outside calls", count(sum(led, (shard) => shard.gauges.callsInFlight)), "in flight now"),
-      tile("Stalled", counted.text, "failing, or awaiting you", counted.total ? "warn" : "")),
+      tile("Stalled", counted.text, "failing, or awaiting you", counted.total ? "warn" : ""),
+      archiveTile(cluster)),
     el("div.columns.three",
       graph("Sagas a second", compact, ["completed", "accent", "completed"], ["compensated", "warn", "undone"]),
       graph("Throughput a second", compact, ["turns", "accent", "turns"], ["requests", "second", "requests"]),
@@ -42,6 +43,16 @@ export function overviewPage(state) {
           stalledTable(cluster, stalled, "", 3))),
       hotCard(led)),
   ];
+}
+
+/** Each node has its own clock, so the archive's lag is taken by that. */
+function archiveTile({ nodes, pages }) {
+  const [last] = nodes.filter((node) => "restorable" in node).sort((a, b) => a.restorable - b.restorable);
+  if (!last) return false;
+  if (!last.restorable) return tile("Restorable up to", "–", "no backup yet", "warn");
+  const lag = Math.max(0, last.stats.time - last.restorable);
+  return tile("Restorable up to", instant(last.restorable).slice(11, 19),
+    `UTC, ${duration(lag)} ago${pages > 1 ? ", for the nodes below" : ""}`, lag > 60_000 ? "warn" : "");
 }
 
 function recoveryNotice(led) {

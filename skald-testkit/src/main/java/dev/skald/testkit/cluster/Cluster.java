@@ -47,6 +47,7 @@ public final class Cluster {
   private int knownHistory;
   private boolean checksReplays;
   private Consumer<ShardSpec> onChange = shard -> {};
+  private Consumer<Node> onStart = node -> {};
 
   /**
    * Formats the disks and starts every node.
@@ -148,6 +149,16 @@ public final class Cluster {
   /** Shows {@code watcher} each shard the moment that any node knows it to have changed. */
   void onChange(Consumer<ShardSpec> watcher) {
     onChange = watcher;
+  }
+
+  /** Gives {@code action} each node that is up, and then each as it starts, until the next call. */
+  void withEachProcess(Consumer<Node> action) {
+    onStart = action;
+    nodes.stream().filter(Node::up).forEach(action);
+  }
+
+  void starting(Node node) {
+    onStart.accept(node);
   }
 
   /** A node as its configuration would describe it. Each has a machine of its own. */

@@ -196,6 +196,7 @@ public final class Node {
               }
             });
     host.expectHistory(cluster.knownHistory());
+    cluster.starting(this);
     for (int i = 0; i < loops.size(); i++) {
       loops.get(i).start(host.worker(i));
     }

@@ -1,5 +1,6 @@
 package dev.skald.testkit.cluster;
 
+import dev.skald.core.archive.Course;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.channel.ChannelAudit;
@@ -8,6 +9,7 @@ import dev.skald.core.host.CutReader;
 import dev.skald.core.host.Restore;
 import dev.skald.core.host.StoppedCopy;
 import dev.skald.core.port.DamagedException;
+import dev.skald.core.port.Store;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.state.CommittedState;
@@ -16,6 +18,7 @@ import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
 import dev.skald.testkit.storage.SimStorage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -41,16 +45,7 @@ public final class Snapshot {
   /** Copies every disk at this instant, as if the nodes had been killed, and backs the copy up. */
   public static Snapshot ofCopy(Cluster cluster) throws IOException {
     Timeline time = new Timeline();
-    StoppedCopy.Waiter waiter =
-        new StoppedCopy.Waiter() {
-          @Override
-          public <T> T await(CompletableFuture<T> result) throws IOException {
-            if (!time.runUntil(result::isDone, PATIENCE_MILLIS)) {
-              throw new IOException("A disk of the copy does not answer");
-            }
-            return result.join();
-          }
-        };
+    StoppedCopy.Waiter waiter = waiterOn(time);
     StoppedCopy copy = new StoppedCopy(cluster.founding(), waiter);
     List<StoppedCopy.Disk> disks = new ArrayList<>();
     for (Node node : cluster.nodes()) {
@@ -65,15 +60,31 @@ public final class Snapshot {
     List<StoppedCopy.Part> parts = copy.read(disks);
     Snapshot snapshot = new Snapshot(parts.stream().map(StoppedCopy.Part::cut).toList());
     for (StoppedCopy.Part shard : parts) {
-      Output store = new Output(1024);
-      for (int part = 0; part < shard.cut().parts().size(); part++) {
-        CompletableFuture<byte[]> bytes = new CompletableFuture<>();
-        shard.files().read(part, 0, (int) shard.cut().parts().get(part).size(), bytes::complete);
-        store.raw(waiter.await(bytes));
-      }
-      snapshot.stores.add(store.toBytes());
+      snapshot.stores.add(bytesOf(shard.files(), waiter));
     }
     return snapshot;
+  }
+
+  private static StoppedCopy.Waiter waiterOn(Timeline time) {
+    return new StoppedCopy.Waiter() {
+      @Override
+      public <T> T await(CompletableFuture<T> result) throws IOException {
+        if (!time.runUntil(result::isDone, PATIENCE_MILLIS)) {
+          throw new IOException("A disk of the copy does not answer");
+        }
+        return result.join();
+      }
+    };
+  }
+
+  private static byte[] bytesOf(Store.Export files, StoppedCopy.Waiter waiter) throws IOException {
+    Output store = new Output(1024);
+    for (int part = 0; part < files.parts().size(); part++) {
+      CompletableFuture<byte[]> bytes = new CompletableFuture<>();
+      files.read(part, 0, (int) files.parts().get(part).size(), bytes::complete);
+      store.raw(waiter.await(bytes));
+    }
+    return store.toBytes();
   }
 
   /** Takes backups of one cluster, while its time passes. A subclass may bring about faults. */
@@ -165,15 +176,45 @@ public final class Snapshot {
     }
   }
 
-  /** Describes two shards that are not of one moment, if any are. */
-  public Optional<String> disagreement() {
+  /** In hash order. */
+  public List<ShardCut> cuts() {
+    return cuts;
+  }
+
+  /** Shows each shard's state, with its id. */
+  public void forEachShard(BiConsumer<Integer, CommittedState> visit) {
     SimStorage disk = new SimStorage(new Timeline()::afterMicros, new SplittableRandom(0));
-    ChannelAudit audit = new ChannelAudit();
     for (int i = 0; i < cuts.size(); i++) {
       int shard = cuts.get(i).shard();
-      audit.add(shard, new Rows(new CommittedState(disk.putStore(shard, stores.get(i)))));
+      visit.accept(shard, new CommittedState(disk.putStore(shard, stores.get(i))));
     }
+  }
+
+  /** Describes two shards that are not of one moment, if any are. */
+  public Optional<String> disagreement() {
+    ChannelAudit audit = new ChannelAudit();
+    forEachShard((shard, state) -> audit.add(shard, new Rows(state)));
     return audit.disagreement();
+  }
+
+  /** What a backup would have held at the end of these courses through the archive. */
+  public Snapshot replayed(List<Course> courses, Course.Source archive) {
+    Timeline time = new Timeline();
+    StoppedCopy.Waiter waiter = waiterOn(time);
+    SimStorage disk = new SimStorage(time::afterMicros, new SplittableRandom(0));
+    Snapshot later = new Snapshot(courses.stream().map(Course::cut).toList());
+    try {
+      for (Course course : courses) {
+        Store store = disk.putStore(course.cut().shard(), stores.get(course.base()));
+        course.replay(store, archive, waiter::await);
+        CompletableFuture<Store.Export> files = new CompletableFuture<>();
+        store.export(files::complete);
+        later.stores.add(bytesOf(waiter.await(files), waiter));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return later;
   }
 
   /** Fills the disks of a cluster whose nodes have not started. */

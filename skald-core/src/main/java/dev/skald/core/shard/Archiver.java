@@ -1,0 +1,151 @@
+package dev.skald.core.shard;
+
+import dev.skald.core.archive.Segmenter;
+import dev.skald.core.backup.ArchiveQueue;
+import dev.skald.core.backup.Archived;
+import dev.skald.core.backup.Mark;
+import dev.skald.core.backup.Segment;
+import dev.skald.core.context.Context;
+import dev.skald.core.port.Log;
+import dev.skald.core.state.CommittedState;
+import dev.skald.model.wire.Format;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the archive one leader's committed batches. It takes each as it is applied, and reads from
+ * the log those of earlier leaders, and those for which the queue had no room. It holds nothing
+ * back: if the log has dropped them, it goes on from the present, and the archive needs a new base.
+ */
+final class Archiver {
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+  private static final int READ_BYTES = 1 << 20;
+
+  private final Context context;
+  private final CommittedState state;
+  private final Log log;
+  private final ArchiveQueue queue;
+
+  /** Null while nothing is archived. */
+  private @Nullable Segmenter segmenter;
+
+  // How far the bucket has got, and what the row says of that.
+  private @Nullable Archived stored;
+  private @Nullable Archived recorded;
+
+  /** Counts the segmenters, so that news for an earlier one is known. */
+  private int starts;
+
+  private boolean reading;
+
+  /** Make it before the leader's first batch is sealed. */
+  Archiver(Context context, CommittedState state, Log log) {
+    this.context = context;
+    this.state = state;
+    this.log = log;
+    queue = context.env.archive();
+    stored = recorded = Archived.in(context.rows);
+    tick();
+  }
+
+  /** The committed state's. */
+  static Mark markOf(Context context, CommittedState state) {
+    return new Mark(
+        context.lineage.era(), state.batches(), state.time(), context.cuts.latestCommitted());
+  }
+
+  void applied(long index, byte[] payload) {
+    if (segmenter != null && index == segmenter.next() && queue.hasRoom()) {
+      segmenter.take(payload);
+    }
+  }
+
+  void tick() {
+    if (!queue.isOpen() || !context.rows.writes(Format.V6)) {
+      close();
+      stored = null;
+    } else if (segmenter == null) {
+      begin();
+    }
+    if (stored != null && !stored.equals(recorded)) {
+      context.rows.put(Archived.KEY, stored);
+    } else if (stored == null && recorded != null) {
+      context.rows.delete(Archived.KEY);
+    }
+    recorded = stored;
+    readOn();
+  }
+
+  private void begin() {
+    if (stored == null || stored.mark().era() != context.lineage.era()) {
+      startAfresh();
+    } else if (stored.shard() == context.shard.id()) {
+      startFrom(stored);
+    } else {
+      // It has just split off, and the lower half ships all that came before.
+      startFrom(present(stored.since()));
+    }
+  }
+
+  private void startAfresh() {
+    // A shard that has lost commits may have lost its latest cuts too.
+    startFrom(present(Math.max(context.cuts.latestCommitted(), context.time.date())));
+  }
+
+  private Archived present(long since) {
+    return new Archived(context.shard.id(), state.applied(), markOf(context, state), since);
+  }
+
+  private void startFrom(Archived start) {
+    int own = ++starts;
+    stored = start;
+    segmenter =
+        new Segmenter(
+            start.shard(),
+            start.index(),
+            start.mark(),
+            (segment, index) ->
+                ship(
+                    segment,
+                    new Archived(start.shard(), index, segment.link().to(), start.since()),
+                    own));
+  }
+
+  private void ship(Segment segment, Archived after, int start) {
+    queue.add(segment, () -> context.loop.execute(() -> stored = start == starts ? after : stored));
+  }
+
+  private void readOn() {
+    if (segmenter != null && !reading && segmenter.next() <= state.applied() && queue.hasRoom()) {
+      long from = segmenter.next();
+      long committed = state.applied(); // Later entries may be replaced before they are applied.
+      reading = true;
+      log.read(from, READ_BYTES, entries -> take(from, committed, entries));
+    }
+  }
+
+  private void take(long from, long committed, List<Log.Entry> entries) {
+    reading = false;
+    Segmenter current = segmenter;
+    if (current == null || current.next() != from) {
+      return;
+    }
+    if (entries.isEmpty()) {
+      LOG.warn(
+          "Shard {}'s log has dropped entries that the archive lacks, so that needs a new backup.",
+          context.shard.id());
+      startAfresh();
+    }
+    entries.stream()
+        .filter(each -> each.index() <= committed)
+        .forEach(each -> current.take(each.payload()));
+    readOn();
+  }
+
+  void close() {
+    segmenter = null;
+    starts++;
+  }
+}
