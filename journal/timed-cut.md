@@ -44,6 +44,8 @@ be off, and the 10 ms by which `ShardClock` rounds a ceiling down. Stamps keep s
 With every clock up to 400 ms wrong it audits the channels. The seeds that restore now audit the channels of every backup that they take, and the order of three such writers.
 Ten planted bugs, `cut-*` and `split-has-no-stamp`, each have a test that catches them.
 
+`StarvedBackupTest` with `-Dskald.hosts=600` backed up 1,800 simulated shards at its first attempt, under 3,000 checkouts a second, while one host ran for 10 ms in every 150. The restored cluster had 20 writers' writes in order. That is one run, of 16 minutes.
+
 ## Left
 
 A machine that is suspended across the cut for under a second wakes with a ceiling that is too low, and may take a later write into the cut before a peer corrects it. Sagas are not affected.

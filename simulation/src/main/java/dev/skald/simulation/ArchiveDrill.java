@@ -5,6 +5,7 @@ import dev.skald.core.archive.Course;
 import dev.skald.core.archive.Segmenter;
 import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.backup.Cuts;
+import dev.skald.core.log.LogLimits;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CommittedState;
@@ -35,6 +36,9 @@ import java.util.stream.Stream;
  * restores every second, and compares each shard with the state that its replicas had at that cut.
  */
 final class ArchiveDrill {
+  /** A simulated log is otherwise so short that a chain breaks at most changes of leader. */
+  static final LogLimits AMPLE_LOG = new LogLimits(1 << 10, 64 << 10, 8 << 20);
+
   /** What the manual says may be lost. */
   private static final long MOST_LAG_MILLIS = 3000;
 

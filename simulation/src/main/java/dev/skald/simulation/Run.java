@@ -97,7 +97,9 @@ final class Run {
     UnaryOperator<App> indexed = app -> seed % INDEX_EVERY == 0 ? Indexes.addTo(app) : app;
     world =
         World.found(
-            recipe.layout(),
+            archives && seed % ARCHIVE_EVERY > 0
+                ? recipe.layout().with(ArchiveDrill.AMPLE_LOG)
+                : recipe.layout(),
             seed,
             recipe.callLimit(),
             app -> indexed.apply(deploys ? Toll.Newer.addTo(app) : app),

@@ -18,7 +18,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +86,59 @@ class ObjectStorageTest {
         assertThat(restored.state("wallet/c" + i))
             .isEqualTo(RealCluster.json("{'balance':7,'spent':3}"));
       }
+    }
+  }
+
+  @Test
+  void anArchiveBringsBackAnEarlierSecondBesideItsClusterAndExpiresWithItsBase() throws Exception {
+    Path old = temp.resolve("old");
+    try (RealCluster cluster =
+        RealCluster.up(
+            old,
+            "--nodes=1",
+            "--shards=2",
+            "--set=backup.to=" + SeaweedFs.url("any"),
+            "--set=backup.endpoint=" + server.endpoint,
+            "--set=backup.key=" + server.keyFile,
+            "--set=backup.credentials=" + server.credentialsFile,
+            "--set=backup.every=1h",
+            "--set=backup.continuous=true")) {
+      awaitRestorable(Instant.now(), cluster);
+      cluster.call("stock/pen/restock", "{'quantity':5}");
+      Instant before = Instant.now().plusMillis(1100).truncatedTo(ChronoUnit.SECONDS);
+      Thread.sleep(Duration.between(Instant.now(), before).plusMillis(100));
+      cluster.call("stock/pen/restock", "{'quantity':4}");
+      awaitRestorable(Instant.now(), cluster);
+
+      Path past = temp.resolve("past");
+      assertThat(succeed(restore("any", past, "--hosts=127.0.0.1", "--at=" + before)))
+          .contains("up to " + before);
+      succeed(restoreNode(past));
+      try (RealCluster restored = new RealCluster(past)) {
+        Process node = startNode(restored);
+        try {
+          assertThat(restored.state("stock/pen").path("available").asInt()).isEqualTo(5);
+        } finally {
+          node.destroyForcibly().waitFor();
+        }
+      }
+
+      Path none = temp.resolve("none");
+      assertThat(restore("any", none, "--at=noon").err()).contains("must be a time");
+      assertThat(restore("any", none, "--at=2999-01-01T00:00:00Z").err()).contains("Any time from");
+      succeed(backup("any", old, "--keep=1"));
+      assertThat(restore("any", none, "--at=" + before).err()).contains("The earliest that can");
+      try (ObjectStore store = ObjectStore.open(server.access("any"))) {
+        String kept = "archive/%015d".formatted(before.toEpochMilli() + 1000);
+        assertThat(store.list("archive/")).allMatch(path -> path.compareTo(kept) > 0);
+      }
+    }
+  }
+
+  private static void awaitRestorable(Instant time, RealCluster cluster) throws Exception {
+    while (cluster.readAsAdmin("/v1/admin/node").body().path("restorable").asLong(0)
+        <= time.toEpochMilli()) {
+      Thread.sleep(200);
     }
   }
 

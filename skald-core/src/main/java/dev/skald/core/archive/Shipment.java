@@ -11,9 +11,11 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -85,15 +87,33 @@ public record Shipment(int format, long build, List<Segment.Link> links) {
   /** Reads an object from its start, and no further than that segment. */
   public static List<byte[]> batchesIn(InputStream object, Segment.Link wanted) throws IOException {
     for (Segment.Link link : read(object).links) {
-      List<byte[]> batches = new ArrayList<>();
-      for (long number = link.from().batch(); number < link.to().batch(); number++) {
-        batches.add(readPiece(object));
-      }
+      List<byte[]> batches = readBatches(object, link);
       if (link.equals(wanted)) {
         return batches;
       }
     }
     throw new IOException("An object of the archive has changed since the restore was planned");
+  }
+
+  /** The latest cut that needs none of the segments which can't be read from that object. */
+  public static long intactUpTo(InputStream object) throws IOException {
+    Queue<Segment.Link> unread = new ArrayDeque<>(read(object).links);
+    try {
+      for (; !unread.isEmpty(); unread.remove()) {
+        var unused = readBatches(object, unread.element());
+      }
+    } catch (IOException damaged) {
+      // Nothing after the damage can be read either.
+    }
+    return unread.stream().mapToLong(link -> link.from().cut()).min().orElse(Long.MAX_VALUE);
+  }
+
+  private static List<byte[]> readBatches(InputStream in, Segment.Link link) throws IOException {
+    List<byte[]> batches = new ArrayList<>();
+    for (long number = link.from().batch(); number < link.to().batch(); number++) {
+      batches.add(readPiece(in));
+    }
+    return batches;
   }
 
   private static byte[] readPiece(InputStream in) throws IOException {

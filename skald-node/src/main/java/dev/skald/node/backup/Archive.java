@@ -91,16 +91,25 @@ public final class Archive {
 
   private List<byte[]> batchesOf(Course.Step step) throws IOException {
     for (Iterator<String> copies = step.objects().iterator(); ; ) {
-      try (InputStream in = open(copies.next())) {
+      String name = copies.next();
+      try (InputStream in = open(name)) {
         return Shipment.batchesIn(in, step.link());
       } catch (ObjectStore.UndecryptableException damaged) {
         if (!copies.hasNext()) {
-          throw new IOException(
-              "%s. The archive does not need it up to --at %s"
-                  .formatted(damaged.getMessage(), Instant.ofEpochMilli(step.link().from().cut())),
-              damaged);
+          throw withAdvice(damaged, name, step);
         }
       }
+    }
+  }
+
+  private IOException withAdvice(IOException damaged, String name, Course.Step step)
+      throws IOException {
+    try (InputStream in = open(name)) {
+      long cut = Math.min(Shipment.intactUpTo(in), step.link().from().cut());
+      return new IOException(
+          "%s. The damage comes after --at %s"
+              .formatted(damaged.getMessage(), Instant.ofEpochMilli(cut)),
+          damaged);
     }
   }
 

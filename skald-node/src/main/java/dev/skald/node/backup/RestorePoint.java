@@ -78,7 +78,7 @@ public record RestorePoint(
       Long next = bases.higherKey(cut);
       throw refusal(
           time,
-          "Any time from %s to %s can, where %s%s"
+          "Any time from %s to %s can, but %s%s"
               .formatted(
                   Instant.ofEpochMilli(base.getKey()),
                   Instant.ofEpochMilli(survey.chains.latest()),
@@ -147,7 +147,7 @@ public record RestorePoint(
 
     String end() {
       Chains.End end = chains.firstEnd();
-      return "shard %d's entries stop at %s"
+      return "shard %d has no entries after %s"
           .formatted(end.shard(), Instant.ofEpochMilli(end.cut()));
     }
 
