@@ -580,7 +580,8 @@ final class Shard implements Replica.Owner {
   private void reportToArchive() {
     if (env.archive().isOpen() && loop.millis() >= reportsAt) {
       reportsAt = loop.millis() + ARCHIVE_REPORT_MILLIS;
-      if (spec.isOn(env.node()) && replica.caughtUp() && !replica.trailing()) {
+      boolean lags = !replica.caughtUp() || replica.trailing();
+      if (spec.isOn(env.node()) && (!lags || replica.leader() == Replica.NOBODY)) {
         env.archive().report(spec.id(), Archived.in(new Rows(state)));
       } else {
         env.archive().forget(spec.id());
