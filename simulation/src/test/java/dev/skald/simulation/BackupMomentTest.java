@@ -149,6 +149,32 @@ class BackupMomentTest {
   }
 
   @Test
+  void aRequestThatWaitedForALeaderAcrossTheCutComesAfterIt() {
+    Stage.play(
+        2,
+        stage -> {
+          Node leader = stage.leader(1);
+          String tape = stage.keyOn(1, "tape");
+          Request write = stage.client.call("tape", tape, new Tape.Append(1, false, Flaw.NONE, ""));
+          Snapshot backup =
+              take(
+                  onceArmed(
+                      stage,
+                      cut -> {
+                        stage.time.runFor(cut - stage.time.trueMillis() - 5);
+                        leader.pause();
+                        stage.time.runFor(50);
+                        stage.time.afterMillis(50, leader::resume);
+                        stage.cluster.ask(stage.others(leader).getFirst(), write);
+                      }));
+
+          assertThat(stage.marks(tape)).containsExactly(1);
+          assertThat(new Client(restore(stage, backup)).state("tape", tape, Tape.class).marks())
+              .isEmpty();
+        });
+  }
+
+  @Test
   void theNextLeaderTakesTheCutThatTheLastWasArmedWith() {
     Stage.play(
         SHARDS,

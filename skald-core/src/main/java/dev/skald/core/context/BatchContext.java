@@ -49,6 +49,7 @@ public sealed class BatchContext permits TurnContext {
   public final OpenBatch batch;
   public final StalledWork stalledWork;
   public final Cuts cuts;
+  public final CutWait cutWait;
   public final Lineage lineage;
   public final Names names;
   public final Restores restores;
@@ -110,6 +111,7 @@ public sealed class BatchContext permits TurnContext {
     batch = new OpenBatch(loop, rows, settings, account(Use.UNCOMMITTED_BATCHES));
     stalledWork = new StalledWork(rows, time::now);
     cuts = new Cuts(rows, batch::await, account(Use.EARLY_PARCELS));
+    cutWait = new CutWait(loop, time);
     retentionMillis = replica.retentionMillis();
 
     retention = Retention.load(rows, retentionMillis.getAsLong());

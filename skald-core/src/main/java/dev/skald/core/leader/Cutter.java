@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class Cutter {
   private final Context context;
   private final Cuts cuts;
-  private final CutWait wait;
   private final CutHold hold;
   private final List<RequestFrames.Caller> unanswered = new ArrayList<>();
   private LongConsumer keep = number -> {};
@@ -37,7 +36,6 @@ final class Cutter {
     this.context = context;
     cuts = context.cuts;
     hold = new CutHold(context);
-    wait = new CutWait(context);
     appointment = Appointment.in(context.rows);
     beginWait(); // The last leader may have been waiting.
     admitted = context.env.clusterMap().founding();
@@ -87,7 +85,7 @@ final class Cutter {
   }
 
   private void beginWait() {
-    wait.begin(cuts.latest(), appointment != null && appointment.cut() == cuts.latest());
+    context.cutWait.begin(cuts.latest(), appointment != null && appointment.cut() == cuts.latest());
   }
 
   void take(RequestFrames.Caller caller, Request.OfCut request) {
@@ -148,7 +146,7 @@ final class Cutter {
 
   /** Whether the open batch must not be sealed yet. */
   boolean holding() {
-    return hold.holding() || wait.lasts();
+    return hold.holding() || context.cutWait.holdsCommits();
   }
 
   /** Seals the open batch with {@code sealer}, and gives what that gave. */

@@ -303,7 +303,7 @@ public final class Leader {
 
   private void dispatchCalls() {
     try {
-      if (!stoppages.rests(CALLS) && !lost.includeSplit()) {
+      if (!stoppages.rests(CALLS) && !lost.includeSplit() && !context.cutWait.lasts()) {
         calls.dispatch(dispatcher.callOwners);
       }
     } catch (UnreadableRowException unreadable) {

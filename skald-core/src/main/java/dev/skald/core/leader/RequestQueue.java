@@ -130,9 +130,7 @@ final class RequestQueue {
      */
     void interrupt() {
       if (callsWithoutKeys && committed == answered && !inTurn) {
-        caller.answer(
-            context.loop,
-            Arrays.stream(responses).map(each -> each == null ? INTERRUPTED : each).toList());
+        send(Arrays.stream(responses).map(each -> each == null ? INTERRUPTED : each).toList());
       } else {
         caller.unknown(context.loop);
       }
@@ -140,7 +138,16 @@ final class RequestQueue {
 
     private void send() {
       begun.remove(this);
-      caller.answer(context.loop, Arrays.asList(responses));
+      send(Arrays.asList(responses));
+    }
+
+    private void send(List<Response> all) {
+      if (context.cutWait.lasts()) {
+        long bytes = all.stream().mapToLong(each -> each.body().length).sum();
+        context.cutWait.keep(bytes, () -> caller.answer(context.loop, all));
+      } else {
+        caller.answer(context.loop, all);
+      }
     }
   }
 
