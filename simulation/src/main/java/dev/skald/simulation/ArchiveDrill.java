@@ -5,6 +5,7 @@ import dev.skald.core.archive.Course;
 import dev.skald.core.archive.Segmenter;
 import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.backup.Cuts;
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.log.LogLimits;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Store;
@@ -122,7 +123,15 @@ final class ArchiveDrill {
 
   private long claimed() {
     long base = lastBase();
-    return queues().flatMapToLong(queue -> queue.restorable(base).stream()).min().orElse(base);
+    return cluster.nodes().stream()
+        .filter(node -> node.up() && !node.removed())
+        .flatMapToLong(
+            node -> {
+              List<ShardSpec> own = node.host().clusterMap().topology().shardsOn(node.index());
+              return node.host().archive().restorable(own, base).stream();
+            })
+        .min()
+        .orElse(base);
   }
 
   private void backUpIfNeeded() {

@@ -1,13 +1,16 @@
 package dev.skald.core.backup;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.memory.Budget;
 import dev.skald.core.state.CommittedState;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,8 @@ public final class ArchiveQueue {
   private record Outlet(Budget.Account memory, Runnable wake) {}
 
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private final Map<Integer, Optional<Archived>> replicas = new HashMap<>();
+  private final Map<Integer, Archived> replicas = new HashMap<>();
+  private final Set<Integer> lagging = new HashSet<>();
   private volatile @Nullable Outlet outlet;
   private volatile Watcher watcher = (shard, payload, state) -> {};
   private long bytes;
@@ -102,22 +106,33 @@ public final class ArchiveQueue {
 
   /** Takes a replica's committed row, which is null if its leader ships nothing. */
   public synchronized void report(int shard, @Nullable Archived row) {
-    replicas.put(shard, Optional.ofNullable(row));
+    forget(shard);
+    if (row != null) {
+      replicas.put(shard, row);
+    }
   }
 
-  /** That replica is gone, or too far behind to know. */
+  /** That replica is behind its leader, whose node speaks for the shard meanwhile. */
+  public synchronized void reportLag(int shard) {
+    replicas.remove(shard);
+    lagging.add(shard);
+  }
+
   public synchronized void forget(int shard) {
     replicas.remove(shard);
+    lagging.remove(shard);
   }
 
   /** Only a backup of a later cut than this can be the base of all the node's shards. */
   public synchronized OptionalLong needsBaseAfter() {
-    return replicas.values().stream().flatMap(Optional::stream).mapToLong(Archived::since).max();
+    return replicas.values().stream().mapToLong(Archived::since).max();
   }
 
-  /** The latest cut that all the node's shards can be restored to, given a backup of that cut. */
-  public synchronized OptionalLong restorable(long base) {
-    return replicas.values().stream()
+  /** The latest cut that all the node's {@code shards} can be restored to, given that base. */
+  public synchronized OptionalLong restorable(List<ShardSpec> shards, long base) {
+    return shards.stream()
+        .filter(shard -> !lagging.contains(shard.id()))
+        .map(shard -> Optional.ofNullable(replicas.get(shard.id())))
         .mapToLong(row -> row.filter(r -> r.since() < base).map(r -> r.mark().cut()).orElse(0L))
         .map(cut -> Math.max(base, Cuts.secondOf(cut)))
         .min();

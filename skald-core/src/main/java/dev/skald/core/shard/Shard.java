@@ -578,13 +578,12 @@ final class Shard implements Replica.Owner {
 
   /** Followers report too, so that a shard with no leader still holds the node's figure back. */
   private void reportToArchive() {
-    if (env.archive().isOpen() && loop.millis() >= reportsAt) {
+    if (env.archive().isOpen() && spec.isOn(env.node()) && loop.millis() >= reportsAt) {
       reportsAt = loop.millis() + ARCHIVE_REPORT_MILLIS;
-      boolean lags = !replica.caughtUp() || replica.trailing();
-      if (spec.isOn(env.node()) && (!lags || replica.leader() == Replica.NOBODY)) {
-        env.archive().report(spec.id(), Archived.in(new Rows(state)));
+      if ((!replica.caughtUp() || replica.trailing()) && replica.hearsLeader()) {
+        env.archive().reportLag(spec.id());
       } else {
-        env.archive().forget(spec.id());
+        env.archive().report(spec.id(), Archived.in(new Rows(state)));
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.skald.node.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Host;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.ClientJson;
@@ -73,9 +74,12 @@ public final class Backups implements AutoCloseable {
    * the present if it has none, and is empty unless the archive is on.
    */
   public OptionalLong restorable() {
-    return shipper == null
-        ? OptionalLong.empty()
-        : OptionalLong.of(host.archive().restorable(base()).orElseGet(System::currentTimeMillis));
+    if (shipper == null) {
+      return OptionalLong.empty();
+    }
+    List<ShardSpec> own = host.clusterMap().topology().shardsOn(config.node());
+    return OptionalLong.of(
+        host.archive().restorable(own, base()).orElseGet(System::currentTimeMillis));
   }
 
   private long base() {
