@@ -75,6 +75,7 @@ Read these first. Every other entry follows, by subject.
 | [Migrating through the log](logged-migration.md) | A leader that migrates before it serves spares every other part from knowing two formats. |
 | [Backup](backup.md) | Stamping messages with the last cut gives a consistent backup with no pause. |
 | [A cut with no global pause](timed-cut.md) | A shard that cuts by its own clocks need wait only for those. |
+| [The continuous archive](archive.md) | Segments whose bounds depend only on the log can be shipped by any leader, any number of times. |
 | [The feed from a past time](feed-from-a-time.md) | Dates need not rise, but a block's expiry proves that all before it are too early. |
 | [Backups in object storage](object-storage.md) | A bucket has no lock, but the numbers of the cuts can fence its deletes. |
 | [Webhooks stop inferring](declared-webhooks.md) | A margin that cost nothing for a search would have refused hours of payments. |

@@ -17,7 +17,7 @@ Any split or change of leader during the attempt spoilt it too.
 | The same, with each shard told a delay in place of a time | Needs no agreement of clocks. But the wait is then the coordinator's round trip to a busy shard, and cuts could not recur with no coordinator. |
 
 A cut is now named by its time. A leader ends a batch with it once the ceiling of its time gets there, and runs no turn until that batch is sealed. It then seals nothing more until
-the floor has passed the time by 30 ms. An answer from after the cut therefore leaves only when every other shard would cut before its next turn. The 30 ms are twice the 10 ms that a right clock may
+the floor has passed the time, and [lets no answer or call out](archive.md#what-failed) for 30 ms more. An answer from after the cut therefore leaves only when every other shard would cut before its next turn. The 30 ms are twice the 10 ms that a right clock may
 be off, and the 10 ms by which `ShardClock` rounds a ceiling down. Stamps keep sagas whole whatever the clocks say.
 
 ## What had to be settled

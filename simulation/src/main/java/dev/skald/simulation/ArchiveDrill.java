@@ -98,7 +98,7 @@ final class ArchiveDrill {
     } catch (DamagedException flipped) {
       return UNREADABLE;
     }
-    return digest;
+    return Map.copyOf(digest);
   }
 
   /** Lets at least {@code millis} pass. */

@@ -1,0 +1,44 @@
+# The continuous archive
+
+## Problem
+
+A restore lost all since the last backup, which at half an hour is 45 million of Tidewell's checkouts, every one of them in doubt. And "we deleted the wrong thing at 14:03" had no answer but the backup before.
+
+## Design
+
+Every shard takes [a timed cut](timed-cut.md) each second. Its leader divides the committed batches into segments that end at cuts, and each node puts the segments of the shards that it leads in one object.
+A restore links segments to a backup, picks a second that every shard reaches, and applies the batches through `CommittedState`. No application code runs.
+
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| What is a base? | An ordinary backup, which the cluster takes by itself when a chain breaks or a deploy ends. Sharing, pruning, lineage and code are all as before. | A base for each shard, at any index. It would mend one broken chain more cheaply, but needs its own lists, pruning and code, with no cut to fence them. |
+| Whose objects? | One for each node and second. | One for each shard, which a restore could find by name alone. It takes three to twelve times the puts, which stores charge for. |
+| Where do entries come from? | The leader takes each as it applies it. A new leader, or one whose queue was full, reads its log from a row that says how far the bucket has got. | The log alone, which an erasure empties under the shipper. Or every replica's memory, which outlasts only seconds of an outage. |
+| How are segments joined? | Each names the state before and after it, by era, batch, time and cut. Its bounds depend only on the log, so two leaders' copies are equal. | Raft's indexes, which a split shares between two logs, and `assume-lost` uses again. |
+| Who knows the latest second? | Each node, from its replicas' rows, and Prometheus takes the least. | A node that reads every object's head, 600 a second. |
+| How is a restore planned? | An object's name has its first and last cut, and its head lists its segments. | An index object, whose writer would be one more thing to lose. |
+
+A segment's first state has the era of the leader that shipped it, so no chain crosses a loss of commits. If all disks are put back, one state has two successors. The earlier is taken, since the other shards' segments of that time agree with it.
+
+## What failed
+
+- **A wait that stopped commits.** For a backup, sealing nothing for 30 ms after the cut is harmless. Every second, it idles all cores at once, and then leaves a backlog. Now commits wait only until the shard's own floor has
+  passed the cut, about a round trip, and only answers and outside calls wait out the 30 ms. Commits can't go even sooner, or a starved shard's stamps would make all others cut early.
+- **The seeds passed at once, and proved less than they seemed to.** A simulated log keeps a few kilobytes, so nearly every change of leader broke the chain, and a new base hid that. Scripted tests that allow only one base failed. Three in four archiving seeds now have an ample log.
+- **The metric claimed too much after a restart,** when replicas that had not yet reported counted for nothing. Seeds 1343 and 1476 found it.
+- **A shard that had lost commits had lost its latest cuts too,** so its row could take an old backup for a base. A new chain now counts from the present time.
+- **The advice for a damaged object** named the start of the first segment that could not be read. A later segment of that object can begin earlier, so it now reads on to see what else is lost.
+
+## Checked
+
+Four seeds in eleven keep an archive under their faults, splits, moves and deploys, with puts that fail, repeat and stop for seconds. Every second of every chain is restored, its channels are audited, and each shard's rows are compared with
+those that a replica had as it applied that cut. That leaves out running work and clients' keys, so the seeds that also restore go on from a random second, and audit money and stock. `ArchiveTest` scripts the orders that matter, and three bugs are planted.
+
+`archive-restores-any-second` runs three real nodes and SeaweedFS through a split, a death and an outage of 8 s, and then deletes every disk. It restores five seconds, with objects repeated, damaged and missing.
+Each had exactly the writes from before it, and balanced. `archive-restores-the-build-that-ran` does so around a deploy.
+
+## Left
+
+- A restore reads the head of every object since its base, and holds all the links: a million heads for half an hour of 600 hosts. Each replica then downloads its own segments, so an object is read about nine times, in part. Neither has been run at that size.
+- One broken chain costs a whole backup, which reads back every file that it shares.
+- A cluster whose disks were put back, with no later backup to refuse it, reports its new seconds as restorable. They are not until its next backup.
