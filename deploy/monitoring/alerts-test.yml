@@ -79,13 +79,18 @@ tests:
           - {labels: '{alertname="SkaldBackupOld",job="stopped"}', value: 1}
           - {labels: '{alertname="SkaldBackupOld",job="never"}', value: 1}
 
-  - name: an archive that one node holds back fires, but not one that keeps up
+  - name: an archive that one node holds back fires, but not one that keeps up or is off
     interval: 15s
     input_series:
       - {series: 'up{job="skald",instance="n1"}', values: 1x40}
       - {series: 'skald_archive_restorable_seconds{job="level"}', values: 0+15x40}
       - {series: 'skald_archive_restorable_seconds{job="behind",instance="n1"}', values: 0+15x40}
       - {series: 'skald_archive_restorable_seconds{job="behind",instance="n2"}', values: 0+15x8 120x31}
+      - {series: 'skald_archive_restorable_seconds{job="off"}', values: 0x40}
+      - {series: 'skald_archive_on{job="level"}', values: 1x40}
+      - {series: 'skald_archive_on{job="behind",instance="n1"}', values: 1x40}
+      - {series: 'skald_archive_on{job="behind",instance="n2"}', values: 1x40}
+      - {series: 'skald_archive_on{job="off"}', values: 0x40}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 7m, exp_samples: []}
       - expr: count by (alertname, job) (ALERTS{alertstate="firing"})

@@ -56,17 +56,15 @@ public final class Backups implements AutoCloseable {
     metrics.gauge("skald.backup.every.seconds", () -> ofSchedule(own -> own.every().toSeconds()));
     metrics.gauge("skald.backup.last.seconds", () -> ofSchedule(Schedule::lastSeconds));
     metrics.counter("skald.backup.failures", () -> ofSchedule(Schedule::failures));
-    shipper = settings != null && settings.continuous() ? ship(settings, metrics) : null;
-  }
-
-  private Shipper ship(BackupSettings settings, Metrics metrics) {
-    Shipper started = new Shipper(host, () -> claim(new Schedule(settings).order()));
-    if (!host.clusterMap().isRouter(config.node())) {
-      metrics.gauge("skald.archive.restorable.seconds", () -> restorable().orElse(0) / 1000);
-    }
-    metrics.counter("skald.archive.shipped.bytes", started.bytes::get);
-    metrics.counter("skald.archive.failures", started.failures::get);
-    return started;
+    boolean archives = settings != null && settings.continuous();
+    shipper =
+        settings == null || !archives
+            ? null
+            : new Shipper(host, () -> claim(new Schedule(settings).order()));
+    metrics.gauge("skald.archive.on", () -> archives ? 1 : 0);
+    metrics.gauge("skald.archive.restorable.seconds", () -> restorable().orElse(0) / 1000);
+    metrics.counter("skald.archive.shipped.bytes", () -> shipper == null ? 0 : shipper.bytes.get());
+    metrics.counter("skald.archive.failures", () -> shipper == null ? 0 : shipper.failures.get());
   }
 
   /**
