@@ -96,6 +96,8 @@ Read these first. Every other entry follows, by subject.
 | [Leaving a member out](leaving-a-member-out.md) | Logging that a member is out lets the other two restart without it. |
 | [Moving a replica](moving-replicas.md) | Ending one group and starting another keeps the restart guard sure of whom to ask. |
 | [Five copies](five-copies.md) | A restarted replica must hear every peer that is not proven out, and ask again if one has restarted too. |
+| [Five copies, as built](five-copies-built.md) | Three keep their own guard, and no seed caught a wrong one until a fault was aimed at it. |
+| [Regions](regions.md) | A leader sends an entry before it has checked the time, and writes it only afterwards. |
 | [Placing keys by prefix](prefixes.md) | An address that carries its own placement needs no application to find its shard. |
 | [The directory](directory.md) | As a table in the first shard, it needs no replication of its own. |
 | [Founding in containers](founding-by-command.md) | A new cluster needs a one-off command, because empty volumes may also mean lost data. |

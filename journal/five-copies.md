@@ -1,6 +1,6 @@
-# Five copies: the rules, before the code
+# Five copies: the rules
 
-Nothing here is built. This entry gives the rules that a shard needs in groups of four and five, and what [a Spin model](../simulation/model/five-copies/group.pml) showed about them.
+The rules came before the code, which [has an entry of its own](five-copies-built.md). This one gives the rules that a shard needs in groups of four and five, and what [a Spin model](../simulation/model/five-copies/group.pml) showed about them.
 
 **The problem.** With three copies, a shard stops if two hosts die, or if one dies while another restarts, and [no rule can end those waits](bugs/two-sound-replicas-wait.md).
 Five copies can. But [the restart guard](restart-guard.md) asks "both peers", and its obvious extension, three reports of four, loses commits.
@@ -138,6 +138,8 @@ The bounds are the entries in a log, the elections and the restarts in a run, an
 | `heal-5-to-5` | 5 to 5 | 2, 0, 1, 1 | Faults on 2, of which up to 2 may die | 207,513 |  |
 | `two-elections` | 5 | 2, 2, 1, 1 |  | 1,127,036 |  |
 | `heal-4-to-3` | 4 to 3 | 3, 1, 1, 1 | Faults on 1, which may die | 261,058 |  |
+| `5-to-3` | 5 to 3 | 3, 1, 1, 1 |  | 9,243,245 |  |
+| `heal-two-dead-to-3` | 5 to 3 | 3, 1, 1, 1 | Two out at first; those stay dead; faults on 1, which returns | 6,653 |  |
 | `4-to-5-elect` | 4 to 5 | 3, 1, 0, 1 |  | 210,282 |  |
 | `falling-elect` | 5 | 2, 1, 1, 1 | Falling bars | 75,319 |  |
 | `heal-two-dead-to-4` | 5 to 4 | 3, 1, 1, 1 | Two out at first; those stay dead; faults on 1, which returns | 40,103 |  |
@@ -201,11 +203,11 @@ The safe design, in full:
 - The witness drops the record when it restarts, and at the first probe from any new run of X, which it answers with the record. It must refuse a record that arrives after such a probe, or that was meant for an earlier run of its own. The model delivers records at once, so that sentence rests on argument.
 - That answer ends X's round. The floor and the bar are the greater of the record's and the witness's own.
 
-It helps only if the peer that dies is not the witness, and the shard is still down until X is back. We would build five copies first, which close the whole window.
+It helps only if the peer that dies is not the witness, and the shard is still down until X is back. We built five copies instead, which close the whole window.
 
-## What assumes three
+## What assumed three
 
-This is the code as of 0.6.0. **Bold** places would go wrong silently in a larger group.
+This was the code before groups of five. **Bold** places would go wrong silently in a larger group.
 
 | place | what must change |
 | --- | --- |

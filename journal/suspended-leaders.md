@@ -25,7 +25,7 @@ was lost within 1.5 s of the suspension's start. [The bug's note](bugs/suspended
 
 Beside 0.5.0, an old leader simply sends a refused entry again, and an old follower takes a misdated one, as it did before. Each rule speaks of one leader and one peer, so none depends on a group's size.
 
-The round trips before a turn that read the time, and before every entry while a peer is silent, stay. Without them [the remaining case](unavoidable-limits.md#a-leader-that-restarts-just-after-a-suspension) would reach `turn.now()`, and any shard with a dead replica.
+The round trips before a turn that read the time, and for every entry while a peer is silent, stay, though the second now [overlaps the entry's own](regions.md#a-silent-replica). Without them [the remaining case](unavoidable-limits.md#a-leader-that-restarts-just-after-a-suspension) would reach `turn.now()`, and any shard with a dead replica.
 
 ## The model
 

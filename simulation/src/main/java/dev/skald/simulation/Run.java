@@ -31,6 +31,7 @@ import dev.skald.simulation.load.WebhookLoad;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Fault;
 import dev.skald.testkit.cluster.Nemesis;
+import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Reshaper;
@@ -114,6 +115,11 @@ final class Run {
                 indexed.apply(Toll.Older.addTo(World.appOf(world.post(), recipe.callLimit()))))
             : null;
     ReleaseRoll roll = rollsRelease(seed) ? new ReleaseRoll(world.cluster()) : null;
+    if (recipe.layout().zones() == 3 && recipe.faults().contains(Fault.NEW_HOME)) {
+      Network network = world.cluster().network();
+      network.setDistance("z0", "z1", 5);
+      List.of("z0", "z1").forEach(zone -> network.setDistance(zone, "z2", 70));
+    }
     world.awaitHealth();
     if (roll != null) {
       roll.begin(recipe.millis(), !recipe.faults().contains(Fault.MOVE));

@@ -143,9 +143,11 @@ final class Raft {
     }
   }
 
-  /** Campaigns when its turn comes, unless a leader is heard first. */
+  /** Campaigns when its turn comes, unless a leader is heard first, or its votes are on the way. */
   void campaignSoon() {
-    timer.hurry(0);
+    if (role != CANDIDATE) {
+      timer.hurry(0);
+    }
   }
 
   void stepDown() {

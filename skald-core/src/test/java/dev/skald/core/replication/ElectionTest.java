@@ -32,6 +32,21 @@ class ElectionTest {
   }
 
   @Test
+  void aDistantPeerThatKeepsProbingDoesNotCutEachElectionShort() {
+    Group far = new Group(3, 1);
+    far.linkMicros = 35_000;
+    far.machine(1).restore(Machine.Backup.empty());
+    far.startAsFounder(0);
+    far.start(1);
+    far.start(2);
+    far.kill(2);
+    far.pass(1000);
+
+    far.run(1).replica.assumeLost(2);
+    far.await(2000, far::level);
+  }
+
+  @Test
   void replacesALeaderThatIsKilledPausedOrCutOff() {
     assertThat(worst(group -> group.kill(0))).isLessThan(1300);
     assertThat(worst(group -> group.run(0).pausedUntil = Long.MAX_VALUE)).isLessThan(1300);

@@ -108,6 +108,13 @@ final class Group {
     runs[node].replica.start();
   }
 
+  /** Starts it as a member that has seen its group made by a move. */
+  void startAsFounder(int node) {
+    runs[node] = new Run(this, node);
+    runs[node].replica.waiveGuard(1);
+    runs[node].replica.start();
+  }
+
   void kill(int node) {
     if (!runs[node].dead) {
       runs[node].dead = true;

@@ -164,7 +164,7 @@ public final class Cluster {
   /** A node as its configuration would describe it. Each has a machine of its own. */
   NodeSpec describe(int index) {
     String name = "n" + index;
-    String zone = layout.zones() == 0 ? "" : "z" + index % layout.zones();
+    String zone = zoneOf(index);
     return new NodeSpec(
         index,
         name,
@@ -178,6 +178,10 @@ public final class Cluster {
         false,
         index >= layout.nodes() && index < layout.size(),
         layout.home().indexOf(zone) + 1);
+  }
+
+  String zoneOf(int index) {
+    return layout.zones() == 0 ? "" : "z" + index % layout.zones();
   }
 
   /** How many nodes every configuration names, as {@code skald add-node} keeps it. */

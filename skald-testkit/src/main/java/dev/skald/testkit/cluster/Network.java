@@ -59,8 +59,8 @@ public final class Network {
 
   private int latencyMicros;
 
-  /** What distance adds to each link's delay, by {@link #link}. */
-  private final Map<Long, Long> distanceMicros = new HashMap<>();
+  /** What distance adds to a frame's delay, by its sender's and its receiver's zones. */
+  private final Map<List<String>, Long> distanceMicros = new HashMap<>();
 
   private final List<Trap> traps = new ArrayList<>();
 
@@ -85,17 +85,19 @@ public final class Network {
 
   /** Adds so much to the round trip between each node of one zone and each of another. */
   public void setDistance(String zone, String other, long roundTripMillis) {
-    for (int from : nodesIn(zone)) {
-      for (int to : nodesIn(other)) {
-        distanceMicros.put(link(from, to), 500 * roundTripMillis);
-        distanceMicros.put(link(to, from), 500 * roundTripMillis);
-      }
-    }
+    distanceMicros.put(List.of(zone, other), 500 * roundTripMillis);
+    distanceMicros.put(List.of(other, zone), 500 * roundTripMillis);
+  }
+
+  private long distanceMicros(int from, int to) {
+    return distanceMicros.isEmpty()
+        ? 0
+        : distanceMicros.getOrDefault(List.of(cluster.zoneOf(from), cluster.zoneOf(to)), 0L);
   }
 
   /** Those that the cluster has now. */
   public List<Integer> nodesIn(String zone) {
-    return others(List.of()).stream().filter(n -> cluster.describe(n).zone().equals(zone)).toList();
+    return others(List.of()).stream().filter(n -> cluster.zoneOf(n).equals(zone)).toList();
   }
 
   public void setWeather(Weather weather) {
@@ -188,7 +190,7 @@ public final class Network {
     if ((!cuts.isEmpty() && cuts.containsKey(link(from, to))) || happens(weather.loss)) {
       return;
     }
-    long distance = distanceMicros.isEmpty() ? 0 : distanceMicros.getOrDefault(link(from, to), 0L);
+    long distance = distanceMicros(from, to);
     deliverAfter(inOrder(from, to, distance + delayMicros()), frame);
     if (happens(weather.repeat) && Frames.mayRepeat(bytes)) {
       deliverAfter(distance + delayMicros(), frame);

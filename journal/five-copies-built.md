@@ -1,0 +1,54 @@
+# Five copies, as built
+
+**The problem.** [The rules](five-copies.md) were modelled, but the code assumed three in some forty places. Three copies had to keep their bytes, for the roll from 0.5.0, and their cost.
+
+## Choices
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| One restart guard or two? | With a quorum of two, the rules for five are nearly those for three. | Two, behind `Inquiry`. A group of three lets its bar fall with one peer's report, takes upper bounds from a peer that is replaying, and has a rule for empty peers. A node of 0.5.0 names no run. One guard would have changed all that for every existing cluster, to save about 150 lines. |
+| What does a peer report while it replays its log? | An upper bound, as with three, which the model lacks. Or nothing. | Nothing. Counting it as without its store would be wrong: it may be the one sound disk that holds a member's return. And a bar that is overstated can't be reached until the truth is told anyway. |
+| What if a peer has a tail that it has yet to sync? | Report itself as lost. Or nothing. | Nothing, since a lost replica goes by one lost peer, and would clear its log on that report. |
+| When does a stuck round begin again? | After a time. Or when a peer reports less than it did in this round. | The second. A time-out would never let a round end over a link that is slower than it. |
+| How does a shard shrink? | By 5, 4 and 3. Or in one step. | In one. With two dead there is no group of four to go through, and four are less available than either. Spin found no error in 9.2 million states. |
+| Which clocks count? | The median of five. Or the two freshest peers. | The two freshest give the estimate, so the arithmetic for three is unchanged. Work falls due by the third highest reading once four are heard, so two fast clocks in one region make nothing early. |
+| Where is the number of copies kept? | In `node.toml`. Or in the directory. | In a row of the directory, and until then it is the size of the founding placement. A key in the file would invite an edit that does nothing. |
+| Is a member left out if only its link to the leader is cut? | The plan was to keep `Seek` for three. | It is kept for all sizes, through one other follower. Otherwise one cut link would use up half of the group's room. |
+
+Two dead members are dropped in one step, and one newcomer is added. With no node to spare, the group stays at five with two out, so that they can return.
+
+## Elections
+
+With three, a dead leader leaves two, and a tie is broken between them. With five it leaves four, of which two have the best log, because only two are sent each entry at once.
+Both could pass their pre-vote and then split the other two. So in a larger group, a pre-candidate that grants a rival's pre-vote withdraws, once in each term.
+We added that by argument, and did not measure elections without it.
+
+## The simulation
+
+One seed in seven has five copies. A second bad disk is allowed once no map and no saved copy of a disk has a group of three, and never after a shrink has been asked for.
+
+The bugs in the guard need an acknowledgement that is forgotten before its quorum is complete, which lasts a millisecond. So the fault `FORGOTTEN_ACKNOWLEDGEMENT` stages that, between any leader and two of its followers.
+Each planted bug was run for 40 s on seeds that are founded with five:
+
+| planted bug | seeds that failed | and CI names |
+| --- | --- | --- |
+| `commit-on-two` | 9 of 52 | `FiveCopiesTest.twoDisksDoNotCommit` |
+| `three-reports` | 12 of 55 | `threeReportsAreNotEnough` |
+| `no-second-round` | 1 of 62 | `aPeerThatHasRestartedVoidsEarlierReports` |
+
+SEEDS
+
+## On real nodes
+
+REAL
+
+## What went wrong
+
+- **`StormTest` failed for five, and looked like a stuck replica.** Each failing seed had a 20 ms disk that took a checkpoint at every entry, and so applied 80 entries a second. A group of five commits more during a storm, so the backlog outlasted the 15 s that three are given. Larger groups get 30 s. Three are close to that edge too: one more random draw made 2 of 1,200 seeds miss it.
+- **A shard with no copy in the first home kept a preferred leader in the third.** A replica in the second took the shard from it for good, so a rolling restart would have waited for ever. The planner now falls back by the same order.
+- **A backup asked the directory for the number of copies, which a cluster of one node refuses.** A test on real nodes found it, after the change had been merged.
+- **A 32 s gap in `fivechaos7` was no bug.** Two wiped nodes were still starting when a third died. They must hear that one, since it was not out.
+
+## Not built
+
+The witness for a planned restart of three copies. It closes half of that window, and part of its safety rests on argument.
