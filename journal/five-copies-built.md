@@ -36,11 +36,19 @@ Each planted bug was run for 40 s on seeds that are founded with five:
 | `three-reports` | 12 of 55 | `threeReportsAreNotEnough` |
 | `no-second-round` | 1 of 62 | `aPeerThatHasRestartedVoidsEarlierReports` |
 
-SEEDS
-
 ## On real nodes
 
-REAL
+The history checker ran five nodes on four shared cores, under a light load. Its probes are 0.2 s apart, and two in a row may wait a second each on a faulty node, which a gap includes.
+
+| fault | longest gap, s |
+| --- | --- |
+| Two die together, and return with empty disks | 1.1 |
+| The same, with old disks | 1.4 |
+| One dies while another restarts | 0.8 |
+| One dies while another stalls | 1.8 |
+| Two stall | 2.4 |
+
+Nothing was lost in those, nor in going from three copies to five and back beside eight splits, a deploy, three deaths and three pauses.
 
 ## What went wrong
 

@@ -42,6 +42,11 @@ While no other leader could be elected, a leader that has been [suspended](suspe
 Followers already refuse a suspended leader's entries, so only the leader's own disk needed the guard. If the check fails, the leader forgets the entry as a crash would, and steps down. Followers of 0.5.0 do not refuse, so this waits for format 6.
 With the home lost and the third region 70 ms away, a checkout's p50 fell from 1,370 to 696 ms with five copies, and from 1,367 to 705 with three. A turn that reads the time still asks first.
 
+## An election that never ended
+
+Once seeds put zones 70 ms apart, one in 420 left a shard with no leader. In a group that a move has just made, a replica campaigns at once when a peer probes, since that peer has only now started.
+But a peer with an empty disk probes every 100 ms, and a pre-vote and a vote took 140. A candidate now ignores that hint.
+
 ## What a checkout waits
 
 `bin/simulate --distances 0,2,5,10,30,70` offers 300 checkouts a second to 12 shards, with the third region 70 ms away. These are virtual ms, from one seed.
