@@ -19,6 +19,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Measures what clients' keys alone cost one leader and its store: {@code KeysBench FOLDER MILLIONS
@@ -29,7 +31,8 @@ final class KeysBench {
   private static final int KEYS_A_BATCH = 100;
   private static final int KEYS_A_SECOND = 22_000;
   private static final int KEYS_A_REPORT = 5_000_000;
-  private static final int REPEATS = 50_000;
+  private static final int REPEATS = 10_000;
+  private static final boolean OVERLAP = !Boolean.getBoolean("oneByOne");
 
   /** The keys' share of a checkpoint, on a node of 4 GiB. */
   private static final int CHECKPOINT_BYTES = 10 << 20;
@@ -90,8 +93,15 @@ final class KeysBench {
 
   private void batch() {
     long time = keys * 1000 / KEYS_A_SECOND;
+    List<Key> next = new ArrayList<>(KEYS_A_BATCH);
+    for (int i = 0; i < KEYS_A_BATCH; i++) {
+      next.add(keyOf(keys + i));
+    }
     for (int i = 0; i < KEYS_A_BATCH; i++, keys++) {
-      Key key = keyOf(keys);
+      if (OVERLAP && i % Rows.READ_AHEAD == 0) {
+        rows.expectAbsent(next.subList(i, Math.min(KEYS_A_BATCH, i + Rows.READ_AHEAD)));
+      }
+      Key key = next.get(i);
       if (rows.get(key, Row.Raw::read) != null) {
         throw new AssertionError("a new key was found");
       }
