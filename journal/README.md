@@ -132,6 +132,8 @@ Read these first. Every other entry follows, by subject.
 | [The store's layout](store-layout.md) | Build files and ingest them, and answer for absent keys from a filter in memory. |
 | [More data than memory](more-data-than-memory.md) | Expire keys by dropping whole groups, and read cold rows off the loop. |
 | [Cheap rows and stores](cheap-rows-and-stores.md) | Cache objects in a ring, merge only runs of like size, and save the key filters. |
+| [Clients' keys in blocks](key-blocks.md) | Write keys once and merge only their hashes. It halved their cost in the store, but an event gained just 5%. |
+| [What an event costs](cost-of-an-event.md) | The profile is flat, and building each checkpoint once would save under 1 µs of 31. |
 | [Background work](background-work.md) | The long tail came from compaction, a shrinking heap and stalled syncs, not from cold reads. |
 | [Erasure](erasure.md) | Deleted bytes stay in many places unless a regular pass removes them. |
 | [Assumptions about libraries](library-assumptions.md) | Our assumptions held on the normal path, and failed on the paths after an error. |
