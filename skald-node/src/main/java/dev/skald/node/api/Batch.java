@@ -30,7 +30,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -54,9 +53,6 @@ final class Batch {
           TraceContext.STATE,
           "body",
           "refuseInvalid");
-
-  private static final List<SerializedString> NAMES =
-      FIELDS.stream().map(SerializedString::new).toList();
 
   /** So many calls are read before the rest may be refused unread. */
   private static final int SAMPLE = 16;
@@ -84,9 +80,6 @@ final class Batch {
   private final String json;
   private final JsonParser parser;
   private final List<Request.Call> calls = new ArrayList<>();
-
-  /** The field that the last call had at each place. One too many, or one of -1, ends the batch. */
-  private final int[] lastOrder = new int[FIELDS.size() + 1];
 
   private Batch(String json, JsonParser parser) {
     this.json = json;
@@ -222,12 +215,8 @@ final class Batch {
     byte[] body = Bytes.EMPTY;
     boolean refuseInvalid = false;
     int seen = 0;
-    for (int place = 0; ; place++) {
-      int field = nextField(place);
-      if (parser.currentToken() == JsonToken.END_OBJECT) {
-        break;
-      }
-      String name = parser.currentName();
+    for (String name; (name = parser.nextName()) != null; ) {
+      int field = FIELDS.indexOf(name);
       if (field < 0 || (seen & (1 << field)) != 0) {
         throw wrong(
             400, "may have only the fields " + FIELDS + ", once each, not \"" + shown(name) + '"');
@@ -258,14 +247,6 @@ final class Batch {
     String own = text[5].isEmpty() ? trace : TraceContext.of(text[5], text[6]).text();
     return new Request.Call(
         new Address(text[0], text[1]), text[2], body, text[3], text[4], own, caller, refuseInvalid);
-  }
-
-  /** Calls mostly have their fields in one order, and an expected name is matched in place. */
-  private int nextField(int place) {
-    if (!parser.nextName(NAMES.get(lastOrder[place])) && parser.hasToken(JsonToken.PROPERTY_NAME)) {
-      lastOrder[place] = FIELDS.indexOf(parser.currentName());
-    }
-    return lastOrder[place];
   }
 
   private static String shown(String name) {
