@@ -23,7 +23,7 @@ This is one profile of 8 s from those runs, scaled to 30.7 µs. The least is an 
 | Queues, the scheduler, ticks and the rest | 4.8 | 0.3 |
 | **In all** | **30.7** | **4.2** |
 
-**What stands in the way is that no part stands out.** The kernel has 28%. Outside it, only RocksDB's writer has over 4%, and the next twenty methods together have a quarter.
+**What stands in the way is that no part stands out.** The kernel has 28%. Outside it, only RocksDB's writer has over 4%, and the next twenty methods together have a fifth.
 Small pieces of code take several times what they do in a loop of their own: two SHA-256 blocks take 0.58 µs, and Jackson takes 0.8 for a body of twelve bytes.
 We take that to be cold caches and branch predictors, since a round runs a few dozen events and then sleeps or enters the kernel. This machine has no counters that could show it.
 
@@ -39,7 +39,7 @@ The leader could build its files and send them. We measured the bound, with foll
 | Three replicas build | 30.9; 30.7; 30.7 | 5.0; 4.9; 4.9 |
 | Only the leader builds | 28.7; 29.0 | 1.6; 1.7 |
 
-That is 6% of the event, or 10% by the stores' own time. A real design would give much of it back. By the same profile:
+That is 6% of the event, or 10% by the stores' own time. A real design would give much of it back. These are estimates from the same profile:
 
 | a follower would still | µs an event, for both |
 | --- | --- |
@@ -64,10 +64,10 @@ Each is a share of a profile on a crowded machine or on the quiet one, and none 
 | --- | --- |
 | A call's two row keys are made once, and without streams | That step went from 0.8% to 0.5%. |
 | A checkpoint adds hashes to the filter in order | None that we could see: 1.1% and 0.9%. |
-| A batch's field names are matched in place | None that we could see. Reading a batch is 3% either way. |
+| A batch's field names are matched in place (2f7b9e32) | None that we could see, so we removed it. Reading a batch is 3% either way. |
 
 ## What is left to try
 
 - Fewer and larger rounds under load, which would cut the kernel's share and warm the code. They cost latency, which the checkouts can't spare.
-- Reading a plain body with the stored values' own reader, which takes a quarter of Jackson's time. It would be a second judge of what clients may send.
+- Reading a plain body with the stored values' own reader, which reads a larger state in a quarter of Jackson's time. It would be a second judge of what clients may send.
 - A smaller answer row. Twenty of its 80 bytes repeat from one call to the next.
