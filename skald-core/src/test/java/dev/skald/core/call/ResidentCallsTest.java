@@ -21,13 +21,14 @@ class ResidentCallsTest {
   /** So many new calls may be in flight. */
   private static final int WINDOW = 512;
 
-  /** It ignores what it is told, and its sagas have no deadline. */
+  /** It ignores what it is told, and its sagas have no deadline and abandon nothing. */
   private static final Calls.Listener OWNERS =
       (Calls.Listener)
           Proxy.newProxyInstance(
               Calls.class.getClassLoader(),
               new Class<?>[] {Calls.Listener.class},
-              (proxy, method, arguments) -> Long.MAX_VALUE);
+              (proxy, method, arguments) ->
+                  method.getReturnType() == boolean.class ? (Object) false : Long.MAX_VALUE);
 
   private final LoneShard shard = new LoneShard(Topology.even(1, 1).shards().getFirst());
   private Context context = shard.newContext();
