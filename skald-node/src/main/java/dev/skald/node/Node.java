@@ -394,6 +394,7 @@ final class Node {
     metrics.counter("skald.peer.dropped.frames", peers.framesDropped()::sum);
     metrics.gauge("skald.peer.connections", peers.connections()::sum);
     metrics.gauge("skald.router.chosen", () -> host.tier().chosen() + 1);
+    metrics.gauge("skald.router.round.trip.micros", () -> host.tier().roundTripNanos() / 1000);
     metrics.counter("skald.router.changes", host.tier()::changes);
     metrics.counter("skald.peer.turned.away", peers.turnedAway()::sum);
   }

@@ -21,6 +21,14 @@ final class Bundler {
   /** A loop with many busy links spaces them further, so that it makes one write in this time. */
   static final long NANOS_A_WRITE = 400_000;
 
+  /**
+   * A machine's packets may all pass one queue, which no loop sees but as a long round trip. So a
+   * link is written only this many times in a round trip, which costs little if distance is why.
+   */
+  private static final int WRITES_A_ROUND_TRIP = 3;
+
+  private static final long LONGEST_SPACING_NANOS = 12_000_000;
+
   /** A bundle with an undo waits only for this. */
   private static final long URGENT_SPACING_NANOS = 1_000_000;
 
@@ -72,12 +80,14 @@ final class Bundler {
   }
 
   /** Ends a round of the loop. */
-  void flush() {
+  void flush(long roundTripNanos) {
     if (waiting.isEmpty()) {
       return;
     }
     long now = loop.nanos();
-    long spacing = Math.max(SPACING_NANOS, waiting.size() * NANOS_A_WRITE);
+    long least =
+        Math.clamp(roundTripNanos / WRITES_A_ROUND_TRIP, SPACING_NANOS, LONGEST_SPACING_NANOS);
+    long spacing = Math.max(least, waiting.size() * NANOS_A_WRITE);
     long soonest = NO_ALARM;
     for (Link link : waiting) {
       long due = link.writtenAt + (link.urgent ? URGENT_SPACING_NANOS : spacing);

@@ -54,7 +54,7 @@ final class Forwarder {
     } else if (!entry.has(Entry.BEACON)) {
       loop.deliver(entry.origin(), entry.body());
     } else if (index == 0) {
-      tier.receive(entry.origin(), Beacon.read(new Input(entry.body())));
+      tier.receive(entry.origin(), Beacon.read(new Input(entry.body())), loop.nanos());
     } else {
       handTo(0, entry);
     }
@@ -96,6 +96,6 @@ final class Forwarder {
         loop.send(self, bundle.finish());
       }
     }
-    bundler.flush();
+    bundler.flush(tier.roundTripNanos());
   }
 }

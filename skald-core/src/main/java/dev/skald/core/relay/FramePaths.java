@@ -159,7 +159,7 @@ public final class FramePaths {
     ticks++;
     replicatedAt.values().removeIf(at -> ticks - at[0] > REPLICATING_TICKS);
     if (index == 0) {
-      tier.tick(willing, cold);
+      tier.tick(willing, cold, loop.nanos());
       detector.tick((node, relay) -> probeBy(relay, node, Probe.PING, relay + 1L));
       links.tick();
     }

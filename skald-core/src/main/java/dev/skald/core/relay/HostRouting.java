@@ -50,6 +50,12 @@ final class HostRouting extends Routing {
         best = watch;
       }
     }
+    if (best != null
+        && chosen != null
+        && candidates.contains(chosen)
+        && !isWorthMoving(chosen.standing(), best.standing())) {
+      best = chosen;
+    }
     boolean mayGiveUp = width >= routers.size() && clusterMap.nodeCount() <= MOST_NODES_DIRECT;
     resize(candidates, routers, now);
     direct =
@@ -64,6 +70,14 @@ final class HostRouting extends Routing {
       return new Routes(routers, node -> clusterMap.isRouter(node) ? node : router.node);
     }
     return new Routes(routers, router == null ? null : node -> router.node);
+  }
+
+  /**
+   * A move reorders frames, and a host that hears every router late is itself to blame. So it
+   * leaves a router that fails for a better one, and a steady one only for an earlier choice.
+   */
+  private static boolean isWorthMoving(Standing chosen, Standing best) {
+    return chosen.atLeast(Standing.RECOVERING) ? chosen == Standing.STEADY : !chosen.atLeast(best);
   }
 
   /** In order of preference. Earlier choices are kept until a new one has answered. */
@@ -116,15 +130,20 @@ final class HostRouting extends Routing {
   }
 
   @Override
+  long roundTripNanos() {
+    return chosen == null ? 0 : chosen.roundTripNanos();
+  }
+
+  @Override
   boolean hasChosen(int router) {
     return chosen != null && chosen.node == router;
   }
 
   @Override
-  void receive(int node, Beacon beacon, long now) {
+  void receive(int node, Beacon beacon, long now, long nanos) {
     RouterWatch watch = watches.get(node);
     if (watch != null && beacon instanceof Beacon.Answer answer) {
-      watch.answered(answer, now);
+      watch.answered(answer, now, nanos);
     }
   }
 }

@@ -149,13 +149,25 @@ final class RouterRouting extends Routing {
     };
   }
 
+  /** The median, so that one slow router changes nothing for the others. */
+  @Override
+  long roundTripNanos() {
+    long[] trips =
+        watches.values().stream()
+            .filter(watch -> watch.standing().atLeast(Standing.LATE))
+            .mapToLong(RouterWatch::roundTripNanos)
+            .sorted()
+            .toArray();
+    return trips.length == 0 ? 0 : trips[(trips.length - 1) / 2];
+  }
+
   @Override
   boolean hasChosen(int router) {
     return false;
   }
 
   @Override
-  void receive(int node, Beacon beacon, long now) {
+  void receive(int node, Beacon beacon, long now, long nanos) {
     switch (beacon) {
       case Beacon.Ask ask -> {
         changed |= ask.chosen() ? hosts.put(node, now) == null : hosts.remove(node) != null;
@@ -164,7 +176,7 @@ final class RouterRouting extends Routing {
       }
       case Beacon.Answer answer -> {
         RouterWatch watch = watches.get(node);
-        changed |= watch != null && watch.answered(answer, now);
+        changed |= watch != null && watch.answered(answer, now, nanos);
       }
       case Beacon.Lost lost -> tellHosts(lost);
     }

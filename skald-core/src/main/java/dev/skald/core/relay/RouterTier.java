@@ -29,6 +29,7 @@ public final class RouterTier {
   private final AtomicLong changes = new AtomicLong();
   private volatile Routes routes;
   private volatile Partners partners;
+  private volatile long roundTripNanos;
   private volatile boolean forwarding;
   private volatile boolean linked;
   private volatile boolean unused = true;
@@ -103,13 +104,18 @@ public final class RouterTier {
     return changes.get();
   }
 
+  /** From a host to its router and back, or between routers, or 0. Any thread may ask. */
+  public long roundTripNanos() {
+    return roundTripNanos;
+  }
+
   /** As {@link Routers#laneBetween}, or -1 unless one end is a router. Any thread may ask. */
   public int laneTo(int node) {
     return forwarding || clusterMap.isRouter(node) ? routes.routers().laneBetween(self, node) : -1;
   }
 
   /** See {@link FramePaths#tick}. */
-  void tick(boolean willing, boolean cold) {
+  void tick(boolean willing, boolean cold, long nanos) {
     ticks++;
     reroute();
     if (routing instanceof RouterRouting router) {
@@ -119,7 +125,8 @@ public final class RouterTier {
       linked = router.linked();
       unused = router.unused(ticks);
     }
-    routing.askRouters(ticks);
+    routing.askRouters(ticks, nanos);
+    roundTripNanos = routing.roundTripNanos();
   }
 
   private void reroute() {
@@ -148,8 +155,8 @@ public final class RouterTier {
     return new Partners(topology, nodes);
   }
 
-  void receive(int node, Beacon beacon) {
-    routing.receive(node, beacon, ticks);
+  void receive(int node, Beacon beacon, long nanos) {
+    routing.receive(node, beacon, ticks, nanos);
     if (beacon instanceof Beacon.Lost lost && lost.host() != self) {
       onHostLost.accept(lost.host());
     }

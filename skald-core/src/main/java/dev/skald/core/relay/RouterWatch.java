@@ -28,12 +28,15 @@ final class RouterWatch {
   private static final int ASK_TICKS = 100 / Leaders.TICK_MILLIS;
 
   /** Well under the {@link FailureDetector}'s patience, or it would blame a router's hosts. */
-  private static final int LATE_TICKS = 220 / Leaders.TICK_MILLIS;
+  private static final int LATE_TICKS = 280 / Leaders.TICK_MILLIS;
 
   static final int SILENT_TICKS = 400 / Leaders.TICK_MILLIS;
   private static final int RECOVERY_TICKS = 2000 / Leaders.TICK_MILLIS;
   private static final int GONE_TICKS = 3000 / Leaders.TICK_MILLIS;
   private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** A longer round trip is a stall, and counts as this. */
+  private static final long LONGEST_TRIP_NANOS = 100_000_000;
 
   final int node;
   private final long watchedSince;
@@ -41,6 +44,12 @@ final class RouterWatch {
   private long answeredAsk = NEVER;
   private long heardAt = NEVER;
   private long failedAt = NEVER;
+
+  // One question at a time is timed.
+  private long timedAsk = NEVER;
+  private long timedAtNanos;
+  private long roundTripNanos;
+
   private Offer offer = Offer.READY;
   private List<Integer> hosts = List.of();
   private Standing standing = Standing.SILENT;
@@ -65,8 +74,17 @@ final class RouterWatch {
     return heardAt == NEVER && standing != Standing.GONE;
   }
 
-  boolean takeTurnToAsk(long now) {
+  /** The mean of the last second or so, or 0. */
+  long roundTripNanos() {
+    return roundTripNanos;
+  }
+
+  boolean takeTurnToAsk(long now, long nanos) {
     boolean due = now >= nextAsk;
+    if (due && timedAsk <= answeredAsk) {
+      timedAsk = now;
+      timedAtNanos = nanos;
+    }
     nextAsk = due ? now + ASK_TICKS : nextAsk;
     return due;
   }
@@ -76,9 +94,12 @@ final class RouterWatch {
   }
 
   /** Returns whether its hosts have changed. */
-  boolean answered(Beacon.Answer answer, long now) {
+  boolean answered(Beacon.Answer answer, long now, long nanos) {
     if (answer.tick() < Math.max(answeredAsk, watchedSince) || answer.tick() > now) {
       return false; // It has been overtaken, or is for an earlier run of this node.
+    }
+    if (answer.tick() == timedAsk && answeredAsk < timedAsk) {
+      roundTripNanos += (Math.min(nanos - timedAtNanos, LONGEST_TRIP_NANOS) - roundTripNanos) / 8;
     }
     answeredAsk = answer.tick();
     heardAt = now;

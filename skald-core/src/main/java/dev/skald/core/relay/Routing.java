@@ -20,7 +20,10 @@ abstract sealed class Routing permits HostRouting, RouterRouting {
   /** Whether this is a host that sends through that router. */
   abstract boolean hasChosen(int router);
 
-  abstract void receive(int node, Beacon beacon, long now);
+  abstract void receive(int node, Beacon beacon, long now, long nanos);
+
+  /** How long a question to a router takes, all waits included, or 0. */
+  abstract long roundTripNanos();
 
   /** The connection to {@code node} broke or was refused. */
   void connectionLost(int node) {
@@ -30,9 +33,9 @@ abstract sealed class Routing permits HostRouting, RouterRouting {
     }
   }
 
-  final void askRouters(long now) {
+  final void askRouters(long now, long nanos) {
     for (RouterWatch watch : watches.values()) {
-      if (watch.takeTurnToAsk(now)) {
+      if (watch.takeTurnToAsk(now, nanos)) {
         beacons.send(watch.node, new Beacon.Ask(now, hasChosen(watch.node)));
       }
     }

@@ -13,11 +13,12 @@ import org.junit.jupiter.api.Test;
 class BundlerTest {
   private final LoneShard loop = new LoneShard(Topology.even(1, 1).shards().getFirst());
   private final Bundler bundler = new Bundler(loop);
+  private long roundTripNanos;
 
   @Test
   void aQuietLinkIsWrittenAtOnceAndABusyOneEveryFewMillis() {
     add(0, 0, 10);
-    bundler.flush();
+    bundler.flush(roundTripNanos);
     assertThat(entriesInEachBundle()).containsExactly(1);
 
     keepBusy(1, 6);
@@ -31,11 +32,18 @@ class BundlerTest {
   }
 
   @Test
+  void aLinkIsWrittenThreeTimesInALongRoundTrip() {
+    roundTripNanos = 24_000_000;
+    keepBusy(1, 17);
+    assertThat(entriesInEachBundle()).containsExactly(1, 8, 8);
+  }
+
+  @Test
   void anUndoWaitsAMillisecondAtMostAndTakesTheLinksOtherFramesAlong() {
     keepBusy(100, 10);
     loop.sent.clear();
     add(7, Entry.URGENT, 10);
-    bundler.flush();
+    bundler.flush(roundTripNanos);
     assertThat(entriesInEachBundle()).containsExactly(10);
   }
 
@@ -54,7 +62,7 @@ class BundlerTest {
       for (int node = 0; node < links; node++) {
         add(node, 0, 10);
       }
-      bundler.flush();
+      bundler.flush(roundTripNanos);
     }
   }
 
