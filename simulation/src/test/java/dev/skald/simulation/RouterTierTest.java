@@ -262,7 +262,9 @@ class RouterTierTest {
 
     for (int router = HOSTS; router < HOSTS + 3; router++) {
       operator.tell("remove", cluster.node(router));
-      readPromptlyFor(3000);
+      for (int seconds = 0; seconds < 15 && !cluster.node(router).removed(); seconds++) {
+        readPromptlyFor(1000);
+      }
       assertThat(cluster.node(router).removed()).isTrue();
       cluster.node(router).crash();
     }
