@@ -6,6 +6,7 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.shard.ShardStatus;
 import dev.skald.model.wire.Bytes;
+import dev.skald.testkit.cluster.Costs;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
@@ -59,6 +60,33 @@ class SlowHostTest {
             assertThat(stage.time.runUntil(() -> slow.host().leading() == own, 5000)).isTrue();
           });
     }
+  }
+
+  @Test
+  void aHostThatKeepsTurningSlowTakesItsShardBackOnlyWhenItsStandInCannotKeepUp() {
+    Stage.play(
+        new Layout(3, 1, 3, SETTINGS),
+        1,
+        stage -> {
+          List<String> keys = Stream.of(0, 1, 2).map(each -> stage.keyOn(each, "stock")).toList();
+          int[] requests = {1};
+          keys.forEach(key -> write(stage, key, () -> requests[0]));
+          Node node = stage.cluster.node(1);
+          for (int spell = 0; spell < 2; spell++) {
+            stage.await(() -> node.host().leading() == 1);
+            Runnable cure = slowDown(stage, node, Cause.CPU);
+            stage.await(() -> node.host().leading() == 0);
+            cure.run();
+            stage.await(() -> !node.host().health().slow());
+          }
+          assertThat(stage.time.runUntil(() -> node.host().leading() > 0, 20_000)).isFalse();
+          assertThat(node.saysHealthy()).isTrue();
+
+          // A node can now run one shard's turns, but not those of two.
+          stage.cluster.nodes().forEach(each -> each.setCosts(new Costs(1000, 0, 0, 0)));
+          requests[0] = 30;
+          assertThat(stage.time.runUntil(() -> node.host().leading() == 1, 10_000)).isTrue();
+        });
   }
 
   @Test

@@ -122,11 +122,11 @@ public final class Directory {
       }
     }
     for (int i = 0; i < Math.min(heartbeat.led().size(), heartbeat.loads().size()); i++) {
-      boolean refusing = i < heartbeat.groups().size() && heartbeat.groups().get(i).refusing();
+      boolean strained = i < heartbeat.groups().size() && heartbeat.groups().get(i).strained();
       loads.report(
           context.env.topology().shardOf(heartbeat.led().get(i).id()),
           heartbeat.loads().get(i),
-          refusing);
+          strained);
     }
     List<Order> its =
         heartbeat.led().stream()

@@ -10,7 +10,7 @@ import dev.skald.model.wire.Output;
  * @param age how long before the heartbeat it certainly still led, in milliseconds
  * @param silence how long the quietest follower has been silent, in milliseconds
  */
-record GroupReport(long age, boolean copying, boolean refusing, int quietest, long silence) {
+record GroupReport(long age, boolean copying, boolean strained, int quietest, long silence) {
   /** The age of a leadership that no follower has confirmed. */
   private static final long OLDEST = 1L << 40;
 
@@ -19,7 +19,7 @@ record GroupReport(long age, boolean copying, boolean refusing, int quietest, lo
     return new GroupReport(
         now - Math.clamp(contact.confirmedAt(), now - OLDEST, now),
         contact.copying(),
-        led.refusing(),
+        led.strained(),
         contact.quietest(),
         Math.max(0, now - contact.heardAt()));
   }
@@ -29,6 +29,6 @@ record GroupReport(long age, boolean copying, boolean refusing, int quietest, lo
   }
 
   void writeTo(Output out) {
-    out.varint(age).bool(copying).bool(refusing).varint(quietest + 1L).varint(silence);
+    out.varint(age).bool(copying).bool(strained).varint(quietest + 1L).varint(silence);
   }
 }

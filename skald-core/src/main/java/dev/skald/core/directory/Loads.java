@@ -47,8 +47,8 @@ final class Loads {
   }
 
   /** Takes a leader's count of its shard's turns in the last second. */
-  void report(ShardSpec shard, long turns, boolean refusing) {
-    if (refusing) {
+  void report(ShardSpec shard, long turns, boolean strained) {
+    if (strained) {
       saturated.add(shard);
     }
     reports.computeIfAbsent(shard, absent -> new LongSummaryStatistics()).accept(turns);
@@ -80,7 +80,11 @@ final class Loads {
       return false;
     }
     double[] expected = state.leading(planned);
-    planned = Weights.measure(state.topology(), shard -> revised(shard, expected));
+    planned =
+        Weights.measure(
+            state.topology(),
+            shard -> revised(shard, expected),
+            shard -> windows.stream().allMatch(window -> window.strained(shard)));
     Arrays.fill(streaks, 0);
     return true;
   }
@@ -104,7 +108,10 @@ final class Loads {
     double least = LEAST_TURNS_A_NODE * Math.max(1, live);
     double total = state.topology().shards().stream().mapToDouble(this::turns).sum();
     windows.add(
-        Weights.measure(state.topology(), s -> Math.max(demand(s, total), least * s.share())));
+        Weights.measure(
+            state.topology(),
+            s -> Math.max(demand(s, total), least * s.share()),
+            saturated::contains));
     if (windows.size() > LASTING_WINDOWS) {
       windows.remove();
     }

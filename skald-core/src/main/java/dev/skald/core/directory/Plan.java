@@ -376,13 +376,15 @@ final class Plan {
 
   /**
    * Halves the lightest shard that makes up the excess, so that a later plan can move a part.
-   * Shards never merge, so it takes two weighings that agree.
+   * Shards never merge, so it takes two weighings that agree, and a node that can't keep up.
    */
   private void splitIfOverloaded(int node) {
     List<Shard> led = draft.ledBy(node);
     double excess = led.stream().mapToDouble(shard -> load(shard.spec)).sum() - Loads.OVERLOAD;
     double before = led.stream().mapToDouble(shard -> earlierWeights.of(shard.spec)).sum();
-    if (excess > 0 && before * leaders > Loads.OVERLOAD) {
+    if (excess > 0
+        && before * leaders > Loads.OVERLOAD
+        && led.stream().anyMatch(shard -> state.weights().strained(shard.spec))) {
       led.stream()
           .filter(shard -> shard.spec.share() * shardsPerNode * members.size() >= NARROWEST)
           .filter(this::maySplit)

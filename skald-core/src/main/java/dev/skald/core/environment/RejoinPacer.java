@@ -27,6 +27,7 @@ public final class RejoinPacer {
   private boolean hasClaimed;
   private volatile @Nullable Runnable onRefilled;
   private volatile boolean cold;
+  private volatile boolean unreliable;
 
   /** Says whether the node's code is still being compiled. Call it first before any loop runs. */
   public void setCold(boolean cold) {
@@ -47,6 +48,15 @@ public final class RejoinPacer {
 
   public boolean cold() {
     return cold;
+  }
+
+  public void setUnreliable(boolean unreliable) {
+    this.unreliable = unreliable;
+  }
+
+  /** Whether the node keeps turning slow, so that its shards are better off where they are. */
+  public boolean unreliable() {
+    return unreliable;
   }
 
   /** Takes or keeps the node's turn at fetching a snapshot, unless another shard has it. */

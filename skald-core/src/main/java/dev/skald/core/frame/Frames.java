@@ -57,7 +57,9 @@ public final class Frames {
     /** The answer. */
     RUNNER_ANSWER,
     /** Frames of any kinds and origins, on their way to a router or from one. */
-    BUNDLE;
+    BUNDLE,
+    /** A leader that can't keep up asks the shard's preferred leader to claim it. */
+    RECALL;
 
     /** Whether it goes from one shard to another's leader, and begins with its source. */
     public boolean isRedirected() {
@@ -68,7 +70,7 @@ public final class Frames {
     public boolean relayed() {
       return switch (this) {
         case REPLICATION, ADD_LEARNER, SPLIT_NOTICE, RELAY, PROBE -> false;
-        case MOVE_POLL, MOVE_STATUS, CLAIM, GREETING, BUNDLE -> false;
+        case MOVE_POLL, MOVE_STATUS, CLAIM, RECALL, GREETING, BUNDLE -> false;
         default -> true;
       };
     }

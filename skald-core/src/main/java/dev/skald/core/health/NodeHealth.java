@@ -110,7 +110,9 @@ public final class NodeHealth {
       if (slow) {
         LOG.warn("This node is much slower than its peers, and hands over the shards it leads.");
       } else {
-        LOG.info("This node keeps up with its peers again, and takes its shards back one by one.");
+        LOG.info(
+            "This node keeps up with its peers again, and takes its shards back {}.",
+            unreliable() ? "only when they are needed, since it keeps turning slow" : "one by one");
       }
     }
   }
@@ -150,6 +152,11 @@ public final class NodeHealth {
   /** Whether it is much slower than its peers. */
   public boolean slow() {
     return slow;
+  }
+
+  /** Whether it keeps turning slow. Only the first loop may ask. */
+  public boolean unreliable() {
+    return slowness.unreliable(loop.millis());
   }
 
   /** Whether it has caught up, yet reaches no leader at all. */

@@ -18,6 +18,9 @@ final class Slowness {
   private static final long LONGEST_PROBATION_MILLIS = 300_000;
   private static final long RELAPSE_MILLIS = 120_000;
 
+  /** How long a verdict is held against it. */
+  private static final long MEMORY_MILLIS = 600_000;
+
   /** A longer gap between two looks was a pause, and says nothing of the time in between. */
   private static final long LONGEST_STEP_MILLIS = 200;
 
@@ -26,10 +29,11 @@ final class Slowness {
   private long probation;
   private long recoveredAt;
   private boolean slow;
+  private boolean repeated;
 
   Slowness(long now) {
     lookedAt = now;
-    recoveredAt = now - RELAPSE_MILLIS;
+    recoveredAt = now - MEMORY_MILLIS;
   }
 
   /** Takes whether most of its leaders find it lagging now, and returns whether it is slow. */
@@ -38,8 +42,13 @@ final class Slowness {
     lookedAt = now;
     evidence =
         Math.clamp(evidence + (lagging ? step : -step), 0, slow ? probation : EVIDENCE_MILLIS);
+    if (slow && lagging) {
+      // A host whose neighbours come and go keeps up for much of the time, but never for long.
+      evidence = Math.max(evidence, FIRST_PROBATION_MILLIS);
+    }
     if (!slow && evidence == EVIDENCE_MILLIS) {
       slow = true;
+      repeated = now - recoveredAt < MEMORY_MILLIS;
       probation =
           now - recoveredAt < RELAPSE_MILLIS
               ? Math.min(2 * probation, LONGEST_PROBATION_MILLIS)
@@ -50,5 +59,10 @@ final class Slowness {
       recoveredAt = now;
     }
     return slow;
+  }
+
+  /** Whether it has turned slow more than once, and has not kept up for long since. */
+  boolean unreliable(long now) {
+    return repeated && (slow || now - recoveredAt < MEMORY_MILLIS);
   }
 }

@@ -258,6 +258,9 @@ public final class Worker {
       gateway().stranded();
     }
     health.report(index, shards.tick(willingness()), loop.millis(), gateway());
+    if (index == 0) {
+      env.rejoinPacer().setUnreliable(health.unreliable());
+    }
     if (index == 0 && env.rejoinPacer().refilling() && health.whole()) {
       env.rejoinPacer().endRefilling();
     }

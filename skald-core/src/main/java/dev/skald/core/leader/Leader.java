@@ -448,13 +448,18 @@ public final class Leader {
         objects.reader().lateSchedulesMillis());
   }
 
+  /** The longest that any request or message now queued has waited. */
+  public long queueDelayMillis() {
+    long now = context.loop.millis();
+    return Math.max(admission.delayMillis(now), inbox.delayMillis(now));
+  }
+
   public Map<String, Long> gauges() {
     Map<String, Long> gauges = new LinkedHashMap<>();
     gauges.put("outboxBytes", outbox.backlogBytes());
     gauges.put("inboxBytes", inbox.queuedBytes());
     gauges.put("queuedRequests", (long) admission.size());
-    long now = context.loop.millis();
-    gauges.put("queueDelayMillis", Math.max(admission.delayMillis(now), inbox.delayMillis(now)));
+    gauges.put("queueDelayMillis", queueDelayMillis());
     gauges.put("slowTurns", (long) objects.slowTurns());
     gauges.put("callsInFlight", (long) calls.inFlight());
     gauges.put("callsPaced", calls.pacing() ? 1L : 0L);

@@ -34,6 +34,12 @@ public final class Counters {
   private static final int CANDIDATES = 256;
   private static final int SHOWN = 5;
 
+  /** A leader with time to spare runs its work in the round in which it arrives, or the next. */
+  private static final long QUEUEING_MILLIS = 10;
+
+  /** A shard is strained once the seconds in which it fell behind outnumber the rest by this. */
+  private static final int STRAINED_SECONDS = 3;
+
   private final long[] counts = new long[Count.values().length];
   private final Map<Address, Long> sampled = new LinkedHashMap<>();
   private Map<String, Long> hot = Map.of();
@@ -42,7 +48,7 @@ public final class Counters {
   private long workBefore;
   private long refusedBefore;
   private long load;
-  private boolean refusing;
+  private int strain;
 
   public void add(Count count, long amount) {
     counts[count.ordinal()] += amount;
@@ -87,18 +93,21 @@ public final class Counters {
     return load;
   }
 
-  /** Whether it refused any request as busy in that second. */
-  public boolean refusing() {
-    return refusing;
+  /** Whether it has lately kept work waiting, or refused it, for seconds on end. */
+  public boolean strained() {
+    return strain >= STRAINED_SECONDS;
   }
 
   /** A busy loop's ticks are late, so the second has lasted {@code millis}. */
-  public void endSecond(long millis) {
+  public void endSecond(long millis, long queueDelayMillis) {
     restrained = restraining;
     restraining = new LinkedHashMap<>();
     long work = counts[Count.TURNS.ordinal()] + counts[Count.SAGAS_STARTED.ordinal()];
     load = Math.max(0, work - workBefore) * 1000 / Math.max(1, millis);
-    refusing = counts[Count.REFUSED_AS_BUSY.ordinal()] > refusedBefore;
+    boolean behind =
+        queueDelayMillis >= QUEUEING_MILLIS
+            || counts[Count.REFUSED_AS_BUSY.ordinal()] > refusedBefore;
+    strain = Math.clamp(strain + (behind ? 1 : -1), 0, 2 * STRAINED_SECONDS);
     refusedBefore = counts[Count.REFUSED_AS_BUSY.ordinal()];
     workBefore = work;
     hot = new LinkedHashMap<>();

@@ -7,6 +7,7 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CheckpointPolicy;
+import dev.skald.model.wire.Format;
 import java.util.Comparator;
 import java.util.List;
 
@@ -15,6 +16,8 @@ import java.util.List;
  * That replica asks for it, since only its own node knows whether it is ready for more work.
  *
  * <p>A replica that is nearer home than its leader asks too, in case the preferred one is away.
+ *
+ * <p>A node that keeps turning slow asks only when its stand-in can't keep up, and recalls it.
  *
  * <p>While two builds run, a shard stays away from the one that could not change what the other has
  * stored, unless its leader has nobody else to turn to.
@@ -34,6 +37,8 @@ final class LeaderPlacement {
   private long claimedUntil;
   private int claimant = Replica.NOBODY;
   private boolean hadHome;
+  private long nextRecall;
+  private long recalledUntil = Long.MIN_VALUE;
 
   LeaderPlacement(Environment env, Loop loop) {
     this.env = env;
@@ -43,6 +48,7 @@ final class LeaderPlacement {
 
   void leaderChanged() {
     restUntil = loop.millis() + REST_MILLIS;
+    nextRecall = restUntil;
     claimant = Replica.NOBODY;
     preparing = false;
   }
@@ -96,11 +102,33 @@ final class LeaderPlacement {
       }
     } else if (outranks(env.node(), leader, spec)
         && now >= restUntil
+        && isWorthClaiming(leader, now)
         && env.rejoinPacer().mayClaim(now)) {
       // A new leader must first unpack, on its loop, every batch since its last checkpoint.
       preparing = true;
       checkpoints.hurry();
     }
+  }
+
+  private boolean isWorthClaiming(int leader, long now) {
+    return !env.rejoinPacer().unreliable()
+        || now < recalledUntil
+        || remoteness(env.node()) < remoteness(leader);
+  }
+
+  /** On a leader that can't keep up. */
+  void recallPreferred(ShardSpec spec) {
+    int preferred = spec.nodes().getFirst();
+    if (preferred != env.node()
+        && loop.millis() >= nextRecall
+        && env.clusterMap().agreement().writes(Format.V6)) {
+      nextRecall = loop.millis() + REST_MILLIS / 2;
+      loop.send(preferred, Frames.start(Frames.Kind.RECALL, spec.id(), 0).toBytes());
+    }
+  }
+
+  void recalled() {
+    recalledUntil = loop.millis() + REST_MILLIS;
   }
 
   private void claim(ShardSpec spec, int leader) {

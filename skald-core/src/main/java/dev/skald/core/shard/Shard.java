@@ -249,6 +249,7 @@ final class Shard implements Replica.Owner {
       }
       case MOVE_POLL, MOVE_STATUS -> reconfiguration.receive(node, kind, frame);
       case CLAIM -> placement.claimedBy(node, spec);
+      case RECALL -> placement.recalled();
       case SPLIT_NOTICE -> checkpoints.hurry();
       default -> leaderFrames.receive(speculation(), node, kind, frame);
     }
@@ -563,6 +564,9 @@ final class Shard implements Replica.Owner {
     if (willingness == Willingness.WILLING && trouble().isEmpty()) {
       placement.tick(spec, replica, checkpoints);
     }
+    if (leads() && counters.strained()) {
+      placement.recallPreferred(spec);
+    }
     hungCode.forgetOld(loop.millis());
     hungCode.forgetResumed(env.slowCode(), state);
     if (proposer != null) {
@@ -607,6 +611,11 @@ final class Shard implements Replica.Owner {
     }
     placement.keepClaimOf(successor);
     return Replica.NOBODY;
+  }
+
+  long queueDelayMillis() {
+    Speculation current = speculation();
+    return current == null ? 0 : current.leader().queueDelayMillis();
   }
 
   /** Call it at each tick, on a voting member. */

@@ -230,11 +230,11 @@ final class ShardSupervisor {
   /** What to tell the directory, or null unless it leads and its group is not about to end. */
   @Nullable Leadership leadership() {
     LeaderContact contact = shard != null && shard.takesOrders() ? shard.replica().contact() : null;
-    return contact == null ? null : new Leadership(counters.load(), counters.refusing(), contact);
+    return contact == null ? null : new Leadership(counters.load(), counters.strained(), contact);
   }
 
   void endSecond(long millis) {
-    counters.endSecond(millis);
+    counters.endSecond(millis, shard == null ? 0 : shard.queueDelayMillis());
   }
 
   void assumeLost(int node) {

@@ -1,5 +1,6 @@
 package dev.skald.core.directory;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +42,9 @@ final class PaperCluster {
   int replicas;
   int copies;
   int orders;
+
+  /** The most that a node can lead and still keep up, as a multiple of the mean. */
+  double capacity = Loads.OVERLOAD;
 
   /** The most shards that one failure could have stopped, after any round. */
   long mostCrowded;
@@ -132,9 +136,13 @@ final class PaperCluster {
 
   /** Lets one window of measurement pass. */
   void report(ToDoubleFunction<ShardSpec> turns) {
+    Map<ShardSpec, Double> counts =
+        topology.shards().stream().collect(toMap(shard -> shard, turns::applyAsDouble));
+    double[] leading = leading(counts::get);
     for (ShardSpec shard : topology.shards()) {
-      boolean refusing = saturated.contains(shard.nodes().getFirst());
-      loads.report(shard, (long) turns.applyAsDouble(shard), refusing);
+      int leader = shard.nodes().getFirst();
+      boolean strained = saturated.contains(leader) || leading[leader] > capacity;
+      loads.report(shard, counts.get(shard).longValue(), strained);
     }
     now += Loads.WINDOW_MILLIS;
     loads.review(state(), now);
@@ -142,7 +150,11 @@ final class PaperCluster {
 
   /** What the busiest node leads, as a multiple of the mean. */
   double busiest(ToDoubleFunction<ShardSpec> turns) {
-    return Arrays.stream(state().leading(Weights.measure(topology, turns))).max().orElseThrow();
+    return Arrays.stream(leading(turns)).max().orElseThrow();
+  }
+
+  private double[] leading(ToDoubleFunction<ShardSpec> turns) {
+    return state().leading(Weights.measure(topology, turns, shard -> false));
   }
 
   /** What the busiest event loop leads under even load, as a multiple of the mean. */

@@ -288,6 +288,25 @@ class RebalancerTest {
   }
 
   @Test
+  void unevenLoadThatEveryNodeCarriesSplitsAndCopiesNothing() {
+    PaperCluster cluster = new PaperCluster(480, 1, Site::unlabelled);
+    SplittableRandom random = new SplittableRandom(1);
+    int[] items = random.ints(2000, 0, Topology.HASHES).toArray();
+    ToDoubleFunction<ShardSpec> turns =
+        shard ->
+            random.nextDouble(0.95, 1.05)
+                * (2.3e5 * shard.share() + 35.0 * IntStream.of(items).filter(shard::holds).count());
+    assertThat(cluster.busiest(turns)).isGreaterThan(1.3);
+
+    cluster.capacity = 2;
+    assertThat(cluster.work(130, turns)).isZero();
+
+    cluster.capacity = 1.3;
+    cluster.work(130, turns);
+    assertThat(cluster.topology.shards()).hasSizeBetween(481, 500);
+  }
+
+  @Test
   void aHotKeyGetsANodeToItselfAtTheCostOfThreeSplitsAndOnlyWhileItLasts() {
     PaperCluster cluster = new PaperCluster(12, Site::unlabelled);
     ToDoubleFunction<ShardSpec> usual = shard -> 1e5 * shard.share();

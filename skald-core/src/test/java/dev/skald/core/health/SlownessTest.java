@@ -27,6 +27,30 @@ class SlownessTest {
     }
   }
 
+  @Test
+  void aSlowHostThatKeepsUpOnlyInSpellsStaysSlow() {
+    timeUntil(true);
+    for (int spell = 0; spell < 100; spell++) {
+      assertThat(pass(false, 2000)).isTrue();
+      pass(true, 200);
+    }
+  }
+
+  @Test
+  void aSecondVerdictIsHeldAgainstAHostForTenMinutes() {
+    timeUntil(true);
+    timeUntil(false);
+    assertThat(slowness.unreliable(now)).isFalse();
+
+    pass(false, 300_000);
+    timeUntil(true);
+    timeUntil(false);
+    pass(false, 599_000);
+    assertThat(slowness.unreliable(now)).isTrue();
+    pass(false, 1000);
+    assertThat(slowness.unreliable(now)).isFalse();
+  }
+
   private long timeUntil(boolean slow) {
     long from = now;
     while (pass(slow, 20) != slow) {
