@@ -28,7 +28,7 @@ failure detector, its relays, and every sender's repeats stay above it, unchange
 | Who notices a killed host? | Its router, which tells every node. | Otherwise a broken connection, which was noticed at once, would take 640 ms. |
 | What if every router is gone? | Up to 64 nodes go direct. More wait, and the directory's calls on silent nodes name the routers. | Going direct at any size was built first. It is the storm above, at each founding whose routers are late. |
 
-A router that is cold or still opening its links first said "not ready". On twelve real nodes every host then went direct during the start, and dialed all the others. Such a router is now a last resort instead.
+A router that is cold or still opening its links first said "not ready", which left hosts with none at every start. Such a router is now a last resort instead.
 
 ## Results
 
@@ -52,6 +52,7 @@ rather than 400, made 178 and 291 into 198 and 313.
 ## Against a mended grid
 
 Commit 27209884 has the best grid that we could think of: fixed links, the same bundles and spacing, and no leases, probes or handling of failures at all. It got the routers' cores as 120 more hosts.
+The first row came before [receipts rode along](housekeeping.md).
 
 | poor machines, 720 cores | p50, p99 | with one trio three times slower | writes a second for each host, routers' included | links of a host |
 | --- | --- | --- | --- | --- |

@@ -1,5 +1,6 @@
 # Bounding writes at any size
 
+The grid below was replaced by [routers](routers.md). The budget still holds.
 This follows [Peers and liveness](peers-and-liveness.md), and brings back part of [the grid](relaying.md).
 **Every rate and wait here is simulated,** from one seed, and not audited.
 
