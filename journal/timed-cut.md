@@ -37,6 +37,8 @@ be off, and the 10 ms by which `ShardClock` rounds a ceiling down. Stamps keep s
 - The coordinator first asked for the cut as soon as it thought the time had come. Its estimate of the shards' clocks is an upper bound, by as much as a round takes, so after a slow round it made every shard
   cut early and wait: the global pause again. A test with a slow first round showed a start answered 1.5 s late. It now sleeps one slowest round longer.
 - I expected random seeds to catch a shard that cuts only when it is asked. Several minutes of seeds did not, because the request usually comes within the 30 ms. It takes a shard that is frozen at the time.
+- I kept the files only on the leader, as before, and let the rare loss cost an attempt. On 480 real hosts, amid some 400 splits and moves, both attempts of a backup failed on one shard that no longer had its cut. At that size it is not rare.
+  Now every replica saves the cut as it applies it, and a shard that one node has lost is copied from the next. That costs each follower one checkpoint a backup. A store can't be saved while a split's upper half awaits its copy, so the leader puts that batch off until it can.
 
 ## Checked
 
@@ -49,4 +51,4 @@ Ten planted bugs, `cut-*` and `split-has-no-stamp`, each have a test that catche
 ## Left
 
 A machine that is suspended across the cut for under a second wakes with a ceiling that is too low, and may take a later write into the cut before a peer corrects it. Sagas are not affected.
-The files of a cut are on one node, so a backup still starts again if that node dies before it has uploaded them.
+A backup still starts again if every replica of some shard dies or moves before its files have been copied.

@@ -4,6 +4,7 @@ import static java.util.Collections.disjoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.ShardCut;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -179,6 +180,57 @@ class BackupMomentTest {
     Stage.play(
         SHARDS,
         stage -> assertKeepsOrder(stage, onceArmed(stage, cut -> stage.leader(2).losePower())));
+  }
+
+  @Test
+  void otherReplicasStandInForThoseThatDieOrMoveAwayAfterTheCut() {
+    Stage.play(
+        WIDE,
+        1,
+        stage ->
+            assertKeepsOrder(
+                stage,
+                new Snapshot.Taker(stage.cluster) {
+                  @Override
+                  protected void beforeCopying(List<ShardCut> cuts) {
+                    int drained = cuts.getLast().node();
+                    new Reshaper(stage.cluster).tell("drain", stage.cluster.node(drained));
+                    stage.await(() -> stage.cluster.topology().shardsOn(drained).isEmpty());
+                    stage.cluster.node(cuts.getFirst().node()).losePower();
+                  }
+                }));
+  }
+
+  @Test
+  void noMomentOfASplitOrOfALeadersDeathSpoilsTheCut() {
+    for (int offset = -12; offset <= 12; offset += 2) {
+      int millis = offset;
+      Stage.play(
+          new Layout(3, 1, 2, Settings.DEFAULT),
+          1,
+          stage -> {
+            Node leader = stage.leader(1);
+            take(
+                onceArmed(
+                    stage,
+                    cut ->
+                        stage.time.afterMillis(
+                            cut + millis - stage.time.trueMillis(), leader::losePower)));
+            leader.start();
+            stage.world.awaitHealth();
+
+            Runnable split =
+                () -> new Reshaper(stage.cluster).split(stage.cluster.topology().shardOf(0));
+            Snapshot backup =
+                take(
+                    onceArmed(
+                        stage,
+                        cut ->
+                            stage.time.afterMillis(
+                                cut + 5 * millis - 60 - stage.time.trueMillis(), split)));
+            assertThat(backup.disagreement()).isEmpty();
+          });
+    }
   }
 
   @Test

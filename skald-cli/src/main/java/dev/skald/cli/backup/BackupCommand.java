@@ -26,7 +26,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +125,7 @@ public final class BackupCommand extends FolderCommand {
   private void take(ClusterFile cluster, DirectoryClient directory, BackupFolder folder)
       throws IOException, InterruptedException {
     Map<Integer, URI> nodes = addresses(cluster, directory);
-    Copied whole;
+    BackupStore.Contents whole;
     try (CutClient client =
         new CutClient(
             directory,
@@ -135,7 +134,7 @@ public final class BackupCommand extends FolderCommand {
       whole = Attempts.untilWhole(() -> attempt(directory, client, folder), this::say);
     }
     FoundedMark.leaveIn(dir);
-    say(whole.cut().report(folder.write(Instant.now(), whole.contents()), copied.get()));
+    say(KeptCut.report(folder.write(Instant.now(), whole), whole, copied.get()));
   }
 
   /** Frees room, which may be what a backup lacks. A failure here must not prevent one. */
@@ -173,9 +172,8 @@ public final class BackupCommand extends FolderCommand {
     return nodes;
   }
 
-  private record Copied(KeptCut cut, BackupStore.Contents contents) {}
-
-  private Copied attempt(DirectoryClient directory, CutClient client, BackupFolder folder)
+  private BackupStore.Contents attempt(
+      DirectoryClient directory, CutClient client, BackupFolder folder)
       throws IOException, InterruptedException {
     Trial.awaitEnd(ClusterFile.read(dir));
     String founding = Lineage.requireContinued(folder, directory);
@@ -184,7 +182,7 @@ public final class BackupCommand extends FolderCommand {
     }
   }
 
-  private Copied save(
+  private BackupStore.Contents save(
       KeptCut cut,
       String founding,
       DirectoryClient directory,
@@ -213,8 +211,7 @@ public final class BackupCommand extends FolderCommand {
         settingsKey.seal(
             Origins.save(cluster, code, folder).keeping(copies), this::say, this::warn);
     lacksSettings = origin.sealed() != null && origin.sealed().values().isEmpty();
-    return new Copied(
-        cut, new BackupStore.Contents(format, origin, copy(cut, client, folder), founding));
+    return new BackupStore.Contents(format, origin, copy(cut, client, folder), founding);
   }
 
   /** The builds of the nodes that lead shards, and any other that the directory has heard of. */
@@ -242,15 +239,11 @@ public final class BackupCommand extends FolderCommand {
   private List<BackupStore.Shard> copy(KeptCut cut, CutClient client, BackupFolder folder)
       throws IOException {
     try (StoreCheck check = new StoreCheck(folder.root())) {
-      List<CutCopier> copiers =
-          cut.byNode().stream()
-              .map(its -> new CutFiles(client, its, rate))
-              .map(files -> new CutCopier(files, folder, check, this::say, copied))
-              .toList();
-      return Attempts.atOnce(copiers, CutCopier::copyAll).stream()
-          .flatMap(List::stream)
-          .sorted(Comparator.comparingInt(shard -> shard.cut().shard()))
-          .toList();
+      return cut.copy(
+          its ->
+              new CutCopier(new CutFiles(client, its, rate), folder, check, this::say, copied)
+                  .copyAll(),
+          this::say);
     }
   }
 }

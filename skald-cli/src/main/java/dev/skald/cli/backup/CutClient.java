@@ -9,6 +9,7 @@ import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
 import dev.skald.node.backup.Attempts;
 import dev.skald.node.backup.CutFiles;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -81,6 +82,16 @@ final class CutClient implements Backup.Cluster, CutFiles.Source, AutoCloseable 
     send("POST", cut.node(), pathOf(cut) + "/release");
   }
 
+  @Override
+  public boolean hasLost(ShardCut cut) {
+    try {
+      renew(cut);
+      return false;
+    } catch (IOException failure) {
+      return failure instanceof FileNotFoundException;
+    }
+  }
+
   private static String pathOf(ShardCut cut) {
     return cut.number() + "/" + cut.shard();
   }
@@ -114,7 +125,8 @@ final class CutClient implements Backup.Cluster, CutFiles.Source, AutoCloseable 
     try {
       HttpResponse<byte[]> answer = exchange.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
       if (answer.statusCode() / 100 != 2) {
-        throw new IOException(base + " answered " + answer.statusCode() + ": " + detail(answer));
+        String said = base + " answered " + answer.statusCode() + ": " + detail(answer);
+        throw answer.statusCode() == 404 ? new FileNotFoundException(said) : new IOException(said);
       }
       return answer;
     } catch (ExecutionException | TimeoutException e) {

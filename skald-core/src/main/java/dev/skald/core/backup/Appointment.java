@@ -1,11 +1,13 @@
 package dev.skald.core.backup;
 
+import dev.skald.core.state.BatchOutline;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,23 +21,35 @@ import org.jspecify.annotations.Nullable;
 public record Appointment(long number, long cut, @Nullable Keeper keeper) implements Row {
   private static final Key KEY = Key.of(Table.BACKUP.key().u8(20));
 
-  /** The range that the shard had at the cut, and the node that then saved its files. */
-  public record Keeper(int shard, int end, int node) {}
+  /**
+   * The range that the shard had at the cut, and the nodes that then saved its files, its leader's
+   * first.
+   */
+  public record Keeper(int shard, int end, List<Integer> nodes) {}
 
   public static @Nullable Appointment in(Rows rows) {
     return rows.get(KEY, Appointment::read);
   }
 
+  /** What a batch makes of it, if anything. */
+  public static @Nullable Appointment in(byte[] batch) {
+    Input row = BatchOutline.valueIn(batch, KEY);
+    return row == null ? null : read(row);
+  }
+
   private static Appointment read(Input in) {
     return new Appointment(
-        in.varlong(), in.varlong(), in.bool() ? new Keeper(in.i32(), in.i32(), in.varint()) : null);
+        in.varlong(),
+        in.varlong(),
+        in.bool() ? new Keeper(in.i32(), in.i32(), in.list(Input::varint)) : null);
   }
 
   @Override
   public void writeTo(Output out) {
     out.varint(number).varint(cut).bool(keeper != null);
     if (keeper != null) {
-      out.i32(keeper.shard).i32(keeper.end).varint(keeper.node);
+      out.i32(keeper.shard).i32(keeper.end).varint(keeper.nodes.size());
+      keeper.nodes.forEach(out::varint);
     }
   }
 

@@ -11,13 +11,18 @@ import dev.skald.core.state.Table;
 import dev.skald.model.wire.Sha256;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +38,9 @@ public final class Backup {
   /** How long the others keep their cuts for a shard that has no leader. */
   private static final long PATIENCE_MILLIS = 30_000;
 
+  /** How much later than its leader a follower may apply the cut. */
+  private static final long FOLLOWER_MILLIS = 1000;
+
   private static final long LEAST_NOTICE_MILLIS = 20;
   private static final int MOST_ARMINGS = 6;
 
@@ -44,8 +52,15 @@ public final class Backup {
    * @param end where its range ends now. If it was asked for the cut that it was armed with, the
    *     range and the node are those of that cut.
    * @param times null while the shard writes format 5
+   * @param spares the other nodes that keep the cut, or null in format 5
    */
-  public record Reached(long number, int shard, int end, int node, @Nullable Times times) {}
+  public record Reached(
+      long number,
+      int shard,
+      int end,
+      int node,
+      @Nullable Times times,
+      @Nullable List<Integer> spares) {}
 
   /**
    * In epoch milliseconds.
@@ -79,6 +94,9 @@ public final class Backup {
     /** Empty while the node is still saving it. Throws if the node does not have it. */
     Optional<ShardCut> describe(int node, int shard, long number) throws IOException;
 
+    /** Lets a replica's files go before their lease ends. */
+    default void release(ShardCut cut) throws IOException {}
+
     void sleep(long millis) throws IOException;
 
     /** Monotonic time. */
@@ -105,6 +123,9 @@ public final class Backup {
    * For each answer of this attempt, the most that its shard's time was ahead of {@code millis}.
    */
   private final List<Long> clockLeads = new ArrayList<>();
+
+  /** For each shard, its cut on the replicas that have yet to be tried, with no parts. */
+  private final Map<Integer, Queue<ShardCut>> spares = new ConcurrentHashMap<>();
 
   private long slowestRoundMillis;
 
@@ -138,6 +159,7 @@ public final class Backup {
         cluster.sleep(Math.max(0, dueAt + slowestRoundMillis - cluster.millis()));
         List<Reached> keepers = awaitCut(shards, cut);
         requireWhole(keepers, number);
+        keepers.forEach(this::noteSpares);
         return cluster.awaitEach(keepers, this::awaitSaved);
       }
     }
@@ -225,14 +247,62 @@ public final class Backup {
     return middles;
   }
 
+  private void noteSpares(Reached kept) {
+    Queue<ShardCut> cuts = new ConcurrentLinkedQueue<>();
+    for (int node : Objects.requireNonNullElse(kept.spares(), List.<Integer>of())) {
+      cuts.add(new ShardCut(kept.number(), kept.shard(), kept.end(), node, 0, List.of()));
+    }
+    spares.put(kept.shard(), cuts);
+  }
+
+  /** The cuts that replicas should be keeping in reserve, with no parts. Any thread may ask. */
+  public List<ShardCut> spares() {
+    return spares.values().stream().flatMap(Queue::stream).toList();
+  }
+
+  /** The same cut of that shard, on a replica that has not been tried. Any thread may ask. */
+  public ShardCut spareOf(int shard, long number) throws IOException {
+    Queue<ShardCut> untried = spares.getOrDefault(shard, new ArrayDeque<>());
+    long appliedBy = cluster.millis() + FOLLOWER_MILLIS;
+    for (ShardCut spare; (spare = untried.peek()) != null; ) {
+      try {
+        ShardCut cut = awaitSaved(spare.node(), shard, number);
+        untried.remove();
+        return cut;
+      } catch (InterruptedIOException stopping) {
+        throw stopping;
+      } catch (IOException lacking) {
+        if (cluster.millis() < appliedBy) {
+          cluster.sleep(POLL_MILLIS);
+        } else {
+          untried.remove();
+        }
+      }
+    }
+    throw new IOException("No replica of shard " + shard + " has kept its cut");
+  }
+
   private ShardCut awaitSaved(Reached leader) throws IOException {
+    try {
+      return awaitSaved(leader.node(), leader.shard(), leader.number());
+    } catch (IOException lost) {
+      if (lost instanceof InterruptedIOException
+          || leader.spares() == null
+          || leader.spares().isEmpty()) {
+        throw lost;
+      }
+      return spareOf(leader.shard(), leader.number());
+    }
+  }
+
+  private ShardCut awaitSaved(int node, int shard, long number) throws IOException {
     for (long waited = 0; waited < CHECKPOINT_TIMEOUT_MILLIS; waited += POLL_MILLIS) {
-      Optional<ShardCut> cut = cluster.describe(leader.node(), leader.shard(), leader.number());
+      Optional<ShardCut> cut = cluster.describe(node, shard, number);
       if (cut.isPresent()) {
         return cut.get();
       }
       cluster.sleep(POLL_MILLIS);
     }
-    throw new IOException("Shard " + leader.shard() + " can't save its state; is its disk full?");
+    throw new IOException("Shard " + shard + " can't save its state; is its disk full?");
   }
 }

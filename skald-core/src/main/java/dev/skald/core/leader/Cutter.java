@@ -8,12 +8,14 @@ import dev.skald.core.context.Context;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.routing.RequestFrames;
+import dev.skald.core.state.Placement;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * no queue, so that a shard which is overloaded is still armed in time.
  */
 final class Cutter {
+  private static final long STORE_WAIT_MILLIS = 2000;
+
   private final Context context;
   private final Cuts cuts;
   private final CutHold hold;
@@ -29,7 +33,7 @@ final class Cutter {
   private @Nullable Appointment appointment;
   private Topology admitted;
 
-  /** The backup whose cut is in the sealed batch, or 0. */
+  /** In format 5, the backup whose cut is in the sealed batch, or 0. */
   private long toKeep;
 
   Cutter(Context context) {
@@ -42,7 +46,10 @@ final class Cutter {
     followMap();
   }
 
-  /** {@code listener} gets a backup's number while the committed state is exactly its cut. */
+  /**
+   * In format 5, {@code listener} gets a backup's number while the committed state is exactly its
+   * cut.
+   */
   void onCutToKeep(LongConsumer listener) {
     keep = listener;
   }
@@ -112,7 +119,10 @@ final class Cutter {
   }
 
   private Appointment.Keeper here() {
-    return new Appointment.Keeper(context.shard.id(), context.shard.end(), context.env.node());
+    List<Integer> members = Placement.get(context.rows, context.shard).nodes();
+    List<Integer> nodes =
+        Stream.concat(Stream.of(context.env.node()), members.stream()).distinct().toList();
+    return new Appointment.Keeper(context.shard.id(), context.shard.end(), nodes);
   }
 
   /** A cut that has no keeper yet is in the open batch, so this leader will keep it. */
@@ -124,12 +134,14 @@ final class Cutter {
 
   private Backup.Reached reached(long number, Appointment.Keeper at) {
     Backup.Times times = null;
+    List<Integer> spares = null;
     if (context.rows.writes(Format.V6)) {
       context.time.readClocks();
       long due = appointment == null ? 0 : appointment.cut();
       times = new Backup.Times(context.time.date(), cuts.latest(), due);
+      spares = at.nodes().subList(1, at.nodes().size());
     }
-    return new Backup.Reached(number, at.shard(), at.end(), at.node(), times);
+    return new Backup.Reached(number, at.shard(), at.end(), at.nodes().getFirst(), times, spares);
   }
 
   private Runnable answer(RequestFrames.Caller caller, Backup.Reached reached) {
@@ -149,17 +161,28 @@ final class Cutter {
     return hold.holding() || context.cutWait.holdsCommits();
   }
 
+  /** Whether the open batch ends in a backup's cut that is worth a short wait for the store. */
+  boolean needsStore() {
+    return appointment != null
+        && endsInBackup()
+        && context.time.reached() < appointment.cut() + STORE_WAIT_MILLIS;
+  }
+
+  private boolean endsInBackup() {
+    return appointment != null
+        && appointment.keeper() == null
+        && appointment.cut() <= cuts.latest();
+  }
+
   /** Seals the open batch with {@code sealer}, and gives what that gave. */
   byte[] seal(Supplier<byte[]> sealer) {
     if (cuts.latest() > cuts.latestSealed()) {
       beginWait();
       if (hold.armed()) {
         toKeep = cuts.latest();
-      } else if (appointment != null
-          && appointment.keeper() == null
-          && appointment.cut() <= cuts.latest()) {
-        toKeep = appointment.number();
-        appointment = new Appointment(toKeep, appointment.cut(), here()).putIn(context.rows);
+      } else if (appointment != null && endsInBackup()) {
+        appointment =
+            new Appointment(appointment.number(), appointment.cut(), here()).putIn(context.rows);
       }
     }
     byte[] batch = sealer.get();

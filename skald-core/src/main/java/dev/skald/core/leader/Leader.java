@@ -341,6 +341,11 @@ public final class Leader {
     cutter.onCutToKeep(listener);
   }
 
+  /** See {@link Cutter#needsStore}. */
+  public boolean cutNeedsStore() {
+    return cutter.needsStore();
+  }
+
   /** Whether nothing more may be committed or answered yet, because of a cut. */
   public boolean waitsAfterCut() {
     return cutter.holding();

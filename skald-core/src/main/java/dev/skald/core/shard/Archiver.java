@@ -50,12 +50,6 @@ final class Archiver {
     tick();
   }
 
-  /** The committed state's. */
-  static Mark markOf(Context context, CommittedState state) {
-    return new Mark(
-        context.lineage.era(), state.batches(), state.time(), context.cuts.latestCommitted());
-  }
-
   void applied(long index, byte[] payload) {
     if (segmenter != null && index == segmenter.next() && queue.hasRoom()) {
       segmenter.take(payload);
@@ -95,7 +89,10 @@ final class Archiver {
   }
 
   private Archived present(long since) {
-    return new Archived(context.shard.id(), state.applied(), markOf(context, state), since);
+    Mark mark =
+        new Mark(
+            context.lineage.era(), state.batches(), state.time(), context.cuts.latestCommitted());
+    return new Archived(context.shard.id(), state.applied(), mark, since);
   }
 
   private void startFrom(Archived start) {

@@ -193,7 +193,7 @@ final class Proposer {
     if (proposing || store.damaged() || store.unreadable()) {
       return more;
     }
-    if (leader.waitsAfterCut()) {
+    if (leader.waitsAfterCut() || (checkpoints.held() && leader.cutNeedsStore())) {
       return more;
     }
     boolean due = leader.commitDue(more, !unchanging(current));

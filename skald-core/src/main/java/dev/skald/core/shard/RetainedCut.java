@@ -1,15 +1,16 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.backup.Appointment;
+import dev.skald.core.backup.Cuts;
 import dev.skald.core.backup.Mark;
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.cluster.ShardSpec;
-import dev.skald.core.context.Context;
+import dev.skald.core.context.Lineage;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
-import dev.skald.model.wire.Format;
+import dev.skald.core.state.Rows;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -47,8 +48,28 @@ public final class RetainedCut {
     this.store = store;
   }
 
+  /**
+   * Keeps the state if that batch, which it has just applied, ends in a backup's cut. Every replica
+   * does, so that a backup outlasts a move, a death or a change of leader.
+   */
+  void applied(byte[] batch, CommittedState state, CheckpointPolicy checkpoints) {
+    Appointment made = batch.length == 0 ? null : Appointment.in(batch);
+    Appointment.Keeper keeper = made == null || made.cut() == 0 ? null : made.keeper();
+    if (made != null && keeper != null && keeper.nodes().contains(node)) {
+      int era = new Lineage(new Rows(state)).era();
+      Mark mark = new Mark(era, state.batches(), state.time(), Cuts.reachedBy(batch).orElseThrow());
+      take(made.number(), keeper.shard(), keeper.end(), mark, state, checkpoints);
+    }
+  }
+
   /** {@code state} must be exactly that of the cut. */
-  void take(long cut, Context context, CommittedState state, CheckpointPolicy checkpoints) {
+  void take(
+      long cut,
+      int shard,
+      int end,
+      @Nullable Mark mark,
+      CommittedState state,
+      CheckpointPolicy checkpoints) {
     discard();
     if (!checkpoints.saveNow()) {
       return;
@@ -57,15 +78,12 @@ public final class RetainedCut {
     askedAt = loop.millis();
     Position position = state.position();
     long time = state.time();
-    ShardSpec shard = context.shard;
-    Mark mark = context.rows.writes(Format.V6) ? Archiver.markOf(context, state) : null;
     // A store works in order, so this sees that checkpoint and no later one.
     store.export(
         export -> {
           if (export != null && number == cut && export.position().equals(position)) {
             files = export;
-            description =
-                new ShardCut(cut, shard.id(), shard.end(), node, time, export.parts(), mark);
+            description = new ShardCut(cut, shard, end, node, time, export.parts(), mark);
             return;
           }
           if (export != null) {

@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.archive.Segmenter;
 import dev.skald.core.backup.Archived;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
@@ -325,6 +326,7 @@ final class Shard implements Replica.Owner {
           position,
           SplitEntry.isIn(payload) ? divide(position, SplitEntry.read(payload)) : payload);
     }
+    retainedCut.applied(Segmenter.batchIn(payload), state, checkpoints);
     checkpoints.applied();
     env.archive().watcher().applied(spec.id(), payload, state);
     Speculation speculation = speculation();
@@ -408,7 +410,10 @@ final class Shard implements Replica.Owner {
     Context context = new Context(env, begun, loop, state, clock, counters);
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
     Leader leader = new Leader(context, stoppages);
-    leader.onCutToKeep(number -> retainedCut.take(number, context, state, checkpoints));
+    leader.onCutToKeep(
+        number ->
+            retainedCut.take(
+                number, context.shard.id(), context.shard.end(), null, state, checkpoints));
     hungCode.forEach(leader::quarantine);
     return new Speculation(
         leader,

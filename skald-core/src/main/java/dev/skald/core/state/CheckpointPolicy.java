@@ -128,6 +128,11 @@ public final class CheckpointPolicy {
     return !held;
   }
 
+  /** Whether the store must stay as it is, until the upper half of a split has its copy. */
+  public boolean held() {
+    return held;
+  }
+
   public void endHold() {
     held = false;
   }

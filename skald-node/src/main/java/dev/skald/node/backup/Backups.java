@@ -207,6 +207,12 @@ public final class Backups implements AutoCloseable {
         yield completedFuture(Progress.of(ofSchedule(own -> own.needBaseAfter(after))));
       }
       case BACKUP_DESCRIBE -> describe(question.subjectIn(text, Question.Cut.class));
+      case BACKUP_RELEASE -> {
+        Question.Cut cut = question.subjectIn(text, Question.Cut.class);
+        yield host.cuts()
+            .release(cut.shard(), cut.number())
+            .handle((done, gone) -> Progress.of(true));
+      }
       case BACKUP_UPLOAD -> upload(question.subjectIn(text, Upload.Order.class));
       case BACKUP_UPLOADED -> uploaded(question.subjectIn(text, String.class));
     };

@@ -16,17 +16,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -78,18 +75,13 @@ final class Coordinator {
     Set<Integer> keepers = cut.shards().stream().map(ShardCut::node).collect(Collectors.toSet());
     boolean upgrading = peers.isUpgrading(builds, keepers);
     Origin origin = origin(upgrading, number, last);
-    List<Upload.Result> uploads = upload(cut, last);
-    List<Shard> shards =
-        uploads.stream()
-            .flatMap(upload -> upload.shards().stream())
-            .sorted(Comparator.comparingInt(shard -> shard.cut().shard()))
-            .toList();
+    AtomicLong copied = new AtomicLong();
+    List<Shard> shards = cut.copy(its -> upload(its, last, copied), note);
     String build = upgrading || builds.format() < Format.V6 ? null : Schedule.ownBuild();
     Contents contents = new Contents(builds.format(), origin, shards, founding, build);
     String name =
         bucket.complete(Instant.now(), contents, order.keep(), () -> requireLatest(number), note);
-    long copied = uploads.stream().mapToLong(Upload.Result::copiedBytes).sum();
-    return new Taken(cut.report(name, copied), contents);
+    return new Taken(KeptCut.report(name, contents, copied.get()), contents);
   }
 
   private void requireLatest(long cut) throws IOException {
@@ -98,41 +90,32 @@ final class Coordinator {
     }
   }
 
-  private List<Upload.Result> upload(KeptCut cut, Optional<Contents> last) throws IOException {
+  /** Has the node that keeps these cuts upload them. */
+  private List<Shard> upload(List<ShardCut> cuts, Optional<Contents> last, AtomicLong copied)
+      throws IOException {
+    int node = cuts.getFirst().node();
     String id = UUID.randomUUID().toString();
-    Map<Integer, Object> orders = new TreeMap<>();
-    Map<Integer, Object> ids = new TreeMap<>();
-    for (List<ShardCut> its : cut.byNode()) {
-      int node = its.getFirst().node();
-      orders.put(node, new Upload.Order(id, order.to(), order.rate(), its, shareable(last, its)));
-      ids.put(node, id);
-    }
-    var unused = resultsOf(Question.BACKUP_UPLOAD, orders, Boolean.class);
-    return resultsOf(Question.BACKUP_UPLOADED, ids, Upload.Result.class);
+    Upload.Order its = new Upload.Order(id, order.to(), order.rate(), cuts, shareable(last, cuts));
+    var unused = resultOf(node, Question.BACKUP_UPLOAD, its, Boolean.class);
+    Upload.Result result = resultOf(node, Question.BACKUP_UPLOADED, id, Upload.Result.class);
+    copied.addAndGet(result.copiedBytes());
+    return result.shards();
   }
 
-  /** Asks nodes side by side, again and again, until all have a result or one has failed. */
-  private <T> List<T> resultsOf(Question question, Map<Integer, Object> subjects, Class<T> type)
+  /** Asks again and again, until the node has a result or has failed. */
+  private <T> T resultOf(int node, Question question, Object subject, Class<T> type)
       throws IOException {
-    List<T> results = new ArrayList<>();
-    Map<Integer, Object> left = new TreeMap<>(subjects);
-    while (!left.isEmpty()) {
-      Map<Integer, CompletableFuture<Progress>> asked = new TreeMap<>();
-      left.forEach((node, subject) -> asked.put(node, peers.query(node, question, subject)));
-      for (Map.Entry<Integer, CompletableFuture<Progress>> answer : asked.entrySet()) {
-        Progress progress = Attempts.await(answer.getValue());
-        if (progress.failure() != null) {
-          throw new IOException(peers.nameOf(answer.getKey()) + ": " + progress.failure());
-        }
-        Optional<T> result = progress.resultAs(type);
-        if (result.isPresent()) {
-          progress.notes().forEach(note);
-          results.add(result.get());
-          left.remove(answer.getKey());
-        }
+    while (true) {
+      Progress progress = Attempts.await(peers.query(node, question, subject));
+      if (progress.failure() != null) {
+        throw new IOException(peers.nameOf(node) + ": " + progress.failure());
+      }
+      Optional<T> result = progress.resultAs(type);
+      if (result.isPresent()) {
+        progress.notes().forEach(note);
+        return result.get();
       }
     }
-    return results;
   }
 
   /** The files that the last backup had for these shards, or for those that they split from. */

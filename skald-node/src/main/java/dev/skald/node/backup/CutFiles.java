@@ -6,6 +6,7 @@ import dev.skald.core.port.Store;
 import dev.skald.model.wire.Output;
 import dev.skald.model.wire.Sha256;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -26,6 +27,11 @@ public final class CutFiles {
     void renew(ShardCut cut) throws IOException;
 
     void release(ShardCut cut) throws IOException;
+
+    /** Whether the node says that it no longer has the cut, as after a move. */
+    default boolean hasLost(ShardCut cut) {
+      return false;
+    }
 
     /** How long to leave the node alone after a read that took so long. */
     default long restNanos(long tookNanos) {
@@ -55,15 +61,27 @@ public final class CutFiles {
     waiting = new ConcurrentLinkedQueue<>(cuts);
   }
 
-  /** Copies the cuts in turn, and releases each once it has been copied. */
+  /**
+   * Copies the cuts in turn, and releases each once it has been copied. It leaves out any that the
+   * node has lost, if other replicas keep that.
+   */
   public List<BackupStore.Shard> copyEach(Copier copier) throws IOException {
     List<BackupStore.Shard> shards = new ArrayList<>();
     CutLeases leases = new CutLeases(waiting, source::renew);
     try (leases) {
       for (ShardCut cut; (cut = waiting.peek()) != null; ) {
-        shards.add(new BackupStore.Shard(cut, copier.copy(cut)));
+        try {
+          shards.add(new BackupStore.Shard(cut, copier.copy(cut)));
+          source.release(cut);
+        } catch (IOException failure) {
+          // A cut with no mark is of format 5, whose coordinator would not miss a shard.
+          if (failure instanceof InterruptedIOException
+              || cut.mark() == null
+              || !source.hasLost(cut)) {
+            throw failure;
+          }
+        }
         waiting.remove();
-        source.release(cut);
       }
     }
     return shards;

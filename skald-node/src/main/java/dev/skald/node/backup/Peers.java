@@ -84,6 +84,14 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
         .resultAs(ShardCut.class);
   }
 
+  @Override
+  public void release(ShardCut cut) throws IOException {
+    var unused =
+        Attempts.await(
+            query(
+                cut.node(), Question.BACKUP_RELEASE, new Question.Cut(cut.shard(), cut.number())));
+  }
+
   /** Fails with an IOException if the node is silent. */
   CompletableFuture<Progress> query(int node, Question question, Object subject) {
     return askUpTo(MOST_ASKINGS, node, question.text(subject))

@@ -14,6 +14,8 @@ enum Question {
   BACKUP_BASE,
   /** Takes a {@link Cut}. Its result is a {@code ShardCut}. */
   BACKUP_DESCRIBE,
+  /** Takes a {@link Cut} that the backup no longer needs. */
+  BACKUP_RELEASE,
   /** Takes an {@link Upload.Order}. Its result is whether the upload has begun. */
   BACKUP_UPLOAD,
   /** Takes that order's id. Its result is an {@link Upload.Result}. */

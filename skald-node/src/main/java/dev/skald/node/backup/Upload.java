@@ -90,6 +90,16 @@ final class Upload {
     }
 
     @Override
+    public boolean hasLost(ShardCut cut) {
+      try {
+        renew(cut);
+        return false;
+      } catch (IOException gone) {
+        return true;
+      }
+    }
+
+    @Override
     public long restNanos(long tookNanos) {
       return restAfter(tookNanos);
     }

@@ -23,7 +23,7 @@ class KeptCutTest {
       if (requests.getFirst() instanceof Request.Cut cut) {
         latest = Math.max(latest, cut.number());
       }
-      return List.of(new Backup.Reached(latest, 0, Topology.HASHES, 0, null));
+      return List.of(new Backup.Reached(latest, 0, Topology.HASHES, 0, null, null));
     }
 
     @Override

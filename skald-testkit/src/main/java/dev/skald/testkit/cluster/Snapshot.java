@@ -99,9 +99,27 @@ public final class Snapshot {
 
     /** Makes one attempt, which any fault may spoil. */
     public Snapshot take() throws IOException {
-      Snapshot snapshot = new Snapshot(new Backup(this).cut());
+      Backup backup = new Backup(this);
+      Snapshot snapshot = new Snapshot(backup.cut());
+      beforeCopying(snapshot.cuts);
       for (ShardCut cut : snapshot.cuts) {
-        Output store = new Output(1024);
+        snapshot.stores.add(copy(cut, backup));
+      }
+      for (ShardCut spare : backup.spares()) {
+        Node node = cluster.node(spare.node());
+        if (node.up()) {
+          var unused = node.host().cuts().release(spare.shard(), spare.number());
+        }
+      }
+      return snapshot;
+    }
+
+    /** Runs once every shard has saved its cut. */
+    protected void beforeCopying(List<ShardCut> cuts) {}
+
+    private byte[] copy(ShardCut cut, Backup backup) throws IOException {
+      Output store = new Output(1024);
+      try {
         for (int i = 0; i < cut.parts().size(); i++) {
           int part = i;
           for (long at = 0; at < cut.parts().get(part).size(); at += CutReader.MAX_READ) {
@@ -113,10 +131,11 @@ public final class Snapshot {
                         node.read(cut.shard(), cut.number(), part, offset, CutReader.MAX_READ)));
           }
         }
-        snapshot.stores.add(store.toBytes());
         ask(cut.node(), node -> node.release(cut.shard(), cut.number()));
+      } catch (IOException lost) {
+        return copy(backup.spareOf(cut.shard(), cut.number()), backup);
       }
-      return snapshot;
+      return store.toBytes();
     }
 
     @Override
