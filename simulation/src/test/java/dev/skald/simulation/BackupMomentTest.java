@@ -227,7 +227,7 @@ class BackupMomentTest {
                         stage,
                         cut ->
                             stage.time.afterMillis(
-                                cut + 5 * millis - 60 - stage.time.trueMillis(), split)));
+                                cut + 5L * millis - 60 - stage.time.trueMillis(), split)));
             assertThat(backup.disagreement()).isEmpty();
           });
     }
