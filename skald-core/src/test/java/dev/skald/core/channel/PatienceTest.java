@@ -129,12 +129,21 @@ class PatienceTest {
   void aReleaseRidesAheadOfTheNextStep() {
     exchange(1);
     release(1);
-    pass(900);
+    pass(Leaders.TICK_MILLIS);
     assertThat(objects.handled).hasSize(1);
 
     exchange(2);
     assertThat(objects.handled.get(1)).isInstanceOf(Envelope.FreeKey.class);
     assertThat(objects.handled.get(2)).isInstanceOf(Envelope.Step.class);
+  }
+
+  @Test
+  void aReleaseThatNothingFollowsLeavesWithinTwoTicks() {
+    exchange(1);
+    release(1);
+    pass(2 * Leaders.TICK_MILLIS);
+
+    assertThat(objects.handled).last().isInstanceOf(Envelope.FreeKey.class);
   }
 
   @Test
