@@ -19,7 +19,12 @@ public final class JavaCommand {
 
   /** {@code extra} comes last, so it overrides the defaults. */
   public static List<String> node(
-      Memory memory, List<String> extra, String classpath, String mainClass, Path config) {
+      Memory memory,
+      int loops,
+      List<String> extra,
+      String classpath,
+      String mainClass,
+      Path config) {
     List<String> command = java();
     command.add("-Xmx" + (memory.heap() >> 20) + "m");
     if (extra.stream().noneMatch(COLLECTOR.asMatchPredicate())) {
@@ -36,8 +41,9 @@ public final class JavaCommand {
     // Less inlining halves the compiler's work after a start, for about 3% of the warm speed.
     command.addAll(
         List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=100", "-XX:MaxInlineLevel=9"));
-    // The least that gives the quick compiler two threads, where a cold node waits for it.
-    command.add("-XX:CICompilerCount=6");
+    // Six is the least that gives the quick compiler two threads, where a cold node waits for it.
+    // On a single core they would crowd out the loop: see journal/paying-for-itself.md.
+    command.add("-XX:CICompilerCount=" + (loops > 1 ? 6 : 2));
     // A node lowers the priority of the optimising compiler's threads once, as it starts.
     command.add("-XX:-UseDynamicNumberOfCompilerThreads");
     // The JVM's statistics file is mapped memory, and a write to it can wait for a busy disk.

@@ -248,7 +248,8 @@ public final class ClusterOptions {
               node.http(),
               node.config().toString(),
               node.dataDir().toString(),
-              JavaCommand.node(config.memory(), jvm, installed, main, node.config()),
+              JavaCommand.node(
+                  config.memory(), config.loops(), jvm, installed, main, node.config()),
               config.router()));
     }
     return new ClusterFile(

@@ -45,9 +45,11 @@ public final class NodeCommand implements Callable<Integer> {
     Libraries libraries = new Libraries(application.classpath);
     String main = application.mainClassIn(libraries, example);
     PrintWriter out = spec.commandLine().getOut();
+    NodeConfig own = NodeConfig.loadOwn(config);
     List<String> command =
         JavaCommand.node(
-            NodeConfig.loadOwn(config).memory(),
+            own.memory(),
+            own.loops(),
             libraries.jvmFlags(),
             libraries.inPlace(),
             main,

@@ -32,10 +32,11 @@ public final class TrainCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Libraries libraries = new Libraries(classpath);
     SpringBootJar boot = libraries.springBoot();
-    // The cache does not depend on a node's memory, main class or configuration.
+    // The cache does not depend on a node's memory, loops, main class or configuration.
     List<String> node =
         JavaCommand.node(
             new Memory(Memory.LEAST),
+            1,
             libraries.jvmFlags(),
             libraries.inPlace(),
             boot == null ? "Main" : boot.launcher(),

@@ -144,7 +144,7 @@ class AotCacheTest {
     Files.setLastModifiedTime(jars.resolve("program.jar"), BUILT);
     List<String> command =
         JavaCommand.node(
-            new Memory(Memory.LEAST), List.of("-Xlog:class+load"), jars + "/*", MAIN, temp);
+            new Memory(Memory.LEAST), 1, List.of("-Xlog:class+load"), jars + "/*", MAIN, temp);
     var node = new ClusterFile.Node("n", URI.create("http://127.0.0.1:1"), "", "", command, false);
     String dir = temp.resolve(name).toString();
     return new ClusterFile(1, dir, "", "", "", false, Collections.nCopies(nodes, node), null);
