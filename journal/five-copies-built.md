@@ -50,6 +50,27 @@ The history checker ran five nodes on four shared cores, under a light load. Its
 
 Nothing was lost in those, nor in going from three copies to five and back beside eight splits, a deploy, three deaths and three pauses.
 
+On a quiet machine, five nodes of 4 cores took 5,000 checkouts and 5,000 events a second, with an outside audit:
+
+| fault | runs | longest gap, ms | |
+| --- | --- | --- | --- |
+| Two die together, and return after 30 s | 2 | 316 and 352 | From 7 s after the deaths, the p99 was 124 and 93 ms, against a limit of 100. That span includes their return. |
+| Two stall together | 1 | 939 | |
+| One dies while another restarts | 1 | 273 | |
+| One dies while another stalls | 1 | 624 | |
+
+**The rate is not settled.** We searched for the highest rate with a p99 of 100 ms, on five nodes of 2 cores. To save time, three copies and five ran side by side, on cores of their own but one disk.
+
+| pair | three copies | five copies | share |
+| --- | --- | --- | --- |
+| First | 18,220 | 1,915 | 11% |
+| Second | 20,749 | 15,322 | 74% |
+
+In the first, five copies finished all of 16,000 a second at a p99 of 148 ms, and then missed the limit at every lower step down to 2,000. The other cluster was being overloaded during some of those steps, so the shared disk is a suspect, but we did not trace it.
+In the second, a checkout took 0.53 ms of CPU against 0.41. Run them one after the other before relying on either figure.
+
+A commit of three copies sends the same frames as before. In the replication tests' harness it took 3.0 to 5.3 µs of CPU, against 3.8 to 5.0 before, on a busy machine.
+
 ## What went wrong
 
 - **`StormTest` failed for five, and looked like a stuck replica.** Each failing seed had a 20 ms disk that took a checkpoint at every entry, and so applied 80 entries a second. A group of five commits more during a storm, so the backlog outlasted the 15 s that three are given. Larger groups get 30 s. Three are close to that edge too: one more random draw made 2 of 1,200 seeds miss it.
