@@ -37,6 +37,20 @@ those that a replica had as it applied that cut. That leaves out running work an
 `archive-restores-any-second` runs three real nodes and SeaweedFS through a split, a death and an outage of 8 s, and then deletes every disk. It restores five seconds, with objects repeated, damaged and missing.
 Each had exactly the writes from before it, and balanced. `archive-restores-the-build-that-ran` does so around a deploy.
 
+## Cost
+
+The aim is at most 5% of the highest rate, and a p99 within 100 ms at half that rate during a backup. Neither has been shown. `checks/scale/backup/run . --highest 400` ran on three nodes of one core each,
+with the driver, the provider and the store on a fourth, while the machine's load average was 40 to 60 on 32 cores.
+
+| Archive | Checkouts a second, flat out | CPU for each, in µs | p99 at half that, calm | During a backup |
+| --- | --- | --- | --- | --- |
+| Off | 8,857 | 306 | The run timed out | |
+| On | 6,528 | 417 | 845 ms | 917 ms |
+| Off | 8,209 | 335 | 1,262 ms | 216 ms |
+| On | 8,625 | 310 | 823 ms | 1,196 ms |
+
+Runs with the same setting differ by more than the aim, and the calm periods miss 100 ms too, so this needs quiet cores. The shipping thread took 1.2 to 1.6% of each node's CPU, in six samples of 12 s.
+
 ## Left
 
 - A restore reads the head of every object since its base, and holds all the links: a million heads for half an hour of 600 hosts. Each replica then downloads its own segments, so an object is read about nine times, in part. Neither has been run at that size.

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param credentials the file of the store's credentials, or null if the environment has those
  * @param rate how many MB a second each node may upload
  * @param continuous whether nodes also ship their commits, so that any second can be restored. It
- *     costs a few percent of the highest rate and a put a second from each node, so it is off until
- *     asked for: see journal/archive.md.
+ *     costs some CPU, a short wait each second and a put a second from each node, so it is off
+ *     until asked for: see journal/archive.md.
  */
 public record BackupSettings(
     BucketAddress to,
