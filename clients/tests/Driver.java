@@ -109,6 +109,16 @@ public class Driver {
               .flatMap(cursor -> skald.outcomes(Notes.FILING, cursor, 100).entries().stream())
               .map(each -> each.id() + "=" + phase(each.status()))
               .toList();
+      case "watch" -> {
+        Duration wait = Duration.ofSeconds(step.path("wait").asLong());
+        var seen = skald.watch(Notes.Purse.class, key, step.path("after").asString(), wait);
+        yield List.of("" + seen.value().cents(), seen.skipped(), seen.version());
+      }
+      case "watchSaga" -> {
+        Duration wait = Duration.ofSeconds(step.path("wait").asLong());
+        var seen = skald.watch(Notes.FILING, key, step.path("after").asString(), wait);
+        yield List.of(phase(seen.value()), seen.skipped(), seen.version());
+      }
       case "journal" -> skald.journal(Notes.Notebook.class, key, JournalPage.NEWEST, 100).entries().size();
       default -> throw new AssertionError(step);
     };

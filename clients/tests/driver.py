@@ -92,6 +92,12 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
         case "outcomes":
             cursors = skald.feed_cursors(filing, datetime.fromtimestamp(number / 1000, UTC))
             return [f"{each.id}={each.status}" for cursor in cursors for each in skald.outcomes(filing, cursor).entries]
+        case "watch":
+            seen = skald.watch(purse, key, step["after"], step["wait"])
+            return [str(seen.value["cents"]), seen.skipped, seen.version]
+        case "watchSaga":
+            now = skald.watch_saga(filing, key, step["after"], step["wait"])
+            return [now.value.status, now.skipped, now.version]
         case "journal":
             return len(skald.journal(notebook, key).entries)
     raise AssertionError(step)

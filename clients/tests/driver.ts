@@ -26,6 +26,7 @@ interface Step extends ClientOptions {
   calls: Step[];
   size: number;
   wait: number;
+  after: string;
   trace: string;
   span: string;
   step: Step;
@@ -129,6 +130,14 @@ async function perform(step: Step): Promise<unknown> {
       const cursors = await skald.feedCursors(filing, new Date(Number(number)));
       const pages = await Promise.all(cursors.map((cursor) => skald.outcomes(filing, cursor)));
       return pages.flatMap((page) => page.entries.map((each) => `${each.id}=${each.status}`));
+    }
+    case "watch": {
+      const { value, skipped, version } = await skald.watch(purse, key, step.after, step.wait * 1000);
+      return [String(value.cents), skipped, version];
+    }
+    case "watchSaga": {
+      const { value, skipped, version } = await skald.watchSaga(filing, key, step.after, step.wait * 1000);
+      return [value.status, skipped, version];
     }
     case "journal":
       return (await skald.journal(notebook, key)).entries.length;

@@ -105,13 +105,13 @@ def call_objects(api):
     api.ask("notebook.call.append", 400, {"numeral": 2}, key=key)
     api.ask("notebook.call.append", 412, key=key, headers={"Skald-After": "never", "Idempotency-Key": "next"})
     api.ask("notebook.call.append", 422, {"number": 13}, key=key)
-    for name in ("call.echo", "call.clear-later", "call.import", "get", "journal", "collections"):
+    for name in ("call.echo", "call.clear-later", "call.import", "get", "watch", "journal", "collections"):
         api.ask("notebook." + name, 200, key=key)
     for absent in (False, True):
         api.ask("notebook.call.odd", 200, {"absent": absent}, key=key)
     assert api.ask("notebook.schedules", 200, key=key)["schedules"]
     assert api.ask("notebook.journal", 200, key=key, limit=1)["next"]
-    for name in ("call.look", "journal", "schedules", "collections"):
+    for name in ("call.look", "watch", "journal", "schedules", "collections"):
         api.ask("purse." + name, 200, key=key)
     assert api.ask("purse.get", 200, key=key)["typeHash"] == api.operations["purse.get"][2]["x-skald-type-hash"]
     calls = [
@@ -138,3 +138,4 @@ def run_sagas(api):
     until(lambda: {"decided", "stalled"} <= set(api.ask("filing.get", 200, id="stuck")))
     for saga in ("done", "undone", "stuck"):
         assert api.ask("filing.journal", 200, id=saga)["entries"]
+        assert api.ask("filing.watch", 200, id=saga, after="stale")["skipped"]

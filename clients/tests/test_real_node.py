@@ -6,7 +6,7 @@ import time
 
 import pytest
 from cluster import until
-from notes import notebook
+from notes import filing, notebook, purse
 from skald_client import Client
 
 LARGE = 2**53 + 1
@@ -54,6 +54,26 @@ def test_indexes_find_objects_and_sagas(client, node, key):
     assert client.do("find", key, number=str(LARGE - 1)) == []
     assert client.do("run", key, wait=0) == "running"
     soon_has(f"{key}=running", "findSagas", key)
+
+
+def test_a_watch_waits_for_a_change_and_tells_of_those_that_it_missed(client, node, key):
+    first = client.do("watch", key, after="", wait=30)
+    assert first[:2] == ["0", False]
+    assert client.do("watch", key, after=first[2], wait=1) == first
+    with Client(node.urls, node.token) as other:
+        threading.Timer(0.2, other.call, [purse.fill(key, {"cents": LARGE})]).start()
+        second = client.do("watch", key, after=first[2], wait=30)
+        assert second[:2] == [str(LARGE), False]
+        for _ in range(2):
+            client.do("fill", key, number="1")
+        assert client.do("watch", key, after=second[2], wait=30)[1] is True
+
+        assert client.do("watchSaga", key, after="", wait=0)["status"] == 404
+        client.do("run", key, wait=0)
+        threading.Timer(0.2, other.cancel, [filing, key]).start()
+        status, version = None, ""
+        while status != "compensated":
+            status, _, version = client.do("watchSaga", key, after=version, wait=30)
 
 
 def test_feeds_begin_at_a_past_time(client, node, key):

@@ -11,6 +11,7 @@ import type { Answering, Handler, ObjectType, Saga, Signal } from "./operations.
 import { bodyOf, currentTrace, pathOf } from "./request.js";
 import { read } from "./shape.js";
 import { backoffMs, type ClientOptions, Transport } from "./transport.js";
+import { poll, type Watched } from "./watch.js";
 
 /** The longest that a node is asked to hold an answer. It adds to the time that a silent node can cost. */
 const LONGEST_HOLD_SECONDS = 2;
@@ -209,6 +210,18 @@ export class Client {
   /** Undoes a saga. It fails with 409 if the saga has decided to complete. */
   async cancel(saga: Saga<never>, id: string): Promise<SagaStatus> {
     return this.#status({ method: "POST", path: `${pathOf("sagas", saga.$saga, id)}/cancel` });
+  }
+
+  /** Gives an object's state once it is newer than the version `after`, or when `waitMs` is over. */
+  async watch<S>(type: ObjectType<S>, key: string, after = "", waitMs = 30_000): Promise<Watched<S>> {
+    const seen = await poll(this.#transport, pathOf("objects", type.$object, key), after, waitMs);
+    return { ...seen, value: typed(seen.value.state, seen.value.typeHash ?? "", type) as S };
+  }
+
+  /** As {@link watch}, for the status of a saga that has started. */
+  async watchSaga(saga: Saga<never>, id: string, after = "", waitMs = 30_000): Promise<Watched<SagaStatus>> {
+    const seen = await poll(this.#transport, pathOf("sagas", saga.$saga, id), after, waitMs);
+    return { ...seen, value: read(seen.value, "any") as SagaStatus };
   }
 
   /** Lets the attempts under way finish, makes no more, and closes the connections. */

@@ -14,3 +14,4 @@ export { Decimal, type Json } from "./json.js";
 export type { Handler, ObjectType, Saga, Signal } from "./operations.js";
 export type { Shape } from "./shape.js";
 export type { ClientOptions } from "./transport.js";
+export type { Watched } from "./watch.js";

@@ -6,6 +6,7 @@ from ._errors import Refusal, SkaldError, UnreadableAnswer
 from ._feed import Change, Ended, FeedPage
 from ._operations import ObjectType, Saga, Signal, SignalValue, Start
 from ._records import IndexPage, JournalEntry, JournalPage, SagaStatus
+from ._watch import Watched
 
 __all__ = [
     "Call",
@@ -26,4 +27,5 @@ __all__ = [
     "SkaldError",
     "Start",
     "UnreadableAnswer",
+    "Watched",
 ]

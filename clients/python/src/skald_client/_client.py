@@ -20,6 +20,7 @@ from ._operations import ObjectType, Out, Saga, SignalValue, Start, read, typed
 from ._records import IndexPage, JournalPage, SagaStatus
 from ._request import Request, current_trace, path_of
 from ._transport import Transport, backoffs
+from ._watch import Watched, poll
 
 T = TypeVar("T")
 
@@ -161,6 +162,16 @@ class Client:
     def cancel(self, saga: Saga[Any, Any], saga_id: str) -> SagaStatus:
         """Undoes a saga. It fails with 409 if the saga has decided to complete."""
         return self._write(Request("POST", path_of("sagas", saga._name, saga_id) + "/cancel"))
+
+    def watch(self, object_type: ObjectType[Out], key: str, after: str = "", wait: int = 30) -> Watched[Out]:
+        """Gives an object's state once it is newer than the version `after`, or when `wait` is over."""
+        seen = poll(self._transport, path_of("objects", object_type._name, key), after, wait, State)
+        state = read(seen.value.state, seen.value.type_hash, object_type._form, object_type._type_hash)
+        return Watched(state, seen.version, seen.skipped)
+
+    def watch_saga(self, saga: Saga[Any, Any], saga_id: str, after: str = "", wait: int = 30) -> Watched[SagaStatus]:
+        """As `watch`, for the status of a saga that has started."""
+        return poll(self._transport, path_of("sagas", saga._name, saga_id), after, wait, SagaStatus)
 
     def close(self) -> None:
         """Lets the attempts under way finish, makes no more, and closes the connections."""

@@ -260,6 +260,35 @@ public final class AsyncClient {
     return intervene(toSaga("POST", saga, id, "cancel"));
   }
 
+  public <S> CompletableFuture<Watched<S>> watch(
+      Class<S> type, String key, String after, Duration wait) {
+    return watch(readObject(type, key, "watch"), after, wait, readerOf(type));
+  }
+
+  public CompletableFuture<Watched<SagaStatus>> watch(
+      Saga<?, ?> saga, String id, String after, Duration wait) {
+    return watch(
+        toSaga("GET", saga, id, "watch"), after, wait, json -> SagaStatus.read(json, false, types));
+  }
+
+  private <T> CompletableFuture<Watched<T>> watch(
+      HttpCall call, String after, Duration wait, Function<JsonNode, T> read) {
+    if (wait.isNegative() || wait.compareTo(Duration.ofMinutes(1)) > 0) {
+      throw new IllegalArgumentException("A watch waits for 0 to 60 seconds");
+    }
+    // It takes none of the slots for requests, so that no other waits behind it.
+    return transport
+        .send(
+            call.query("after", after)
+                .withHold(Duration.ofSeconds(Math.ceilDiv(wait.toMillis(), 1000))))
+        .thenApply(
+            json ->
+                new Watched<>(
+                    read.apply(json),
+                    field(json, "version").asString(),
+                    json.path("skipped").asBoolean(false)));
+  }
+
   void close() {
     budget.close();
     transport.close();

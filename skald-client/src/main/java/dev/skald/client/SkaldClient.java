@@ -172,6 +172,19 @@ public final class SkaldClient implements AutoCloseable {
     return read(() -> async.outcomes(saga, cursor, limit));
   }
 
+  /**
+   * Gives an object's state once it is newer than the version {@code after}, or when {@code wait}
+   * is over, which may be up to a minute. Begin with {@link Watched#NOW}.
+   */
+  public <S> Watched<S> watch(Class<S> type, String key, String after, Duration wait) {
+    return read(() -> async.watch(type, key, after, wait));
+  }
+
+  /** The same for the status of a saga that has started. */
+  public Watched<SagaStatus> watch(Saga<?, ?> saga, String id, String after, Duration wait) {
+    return read(() -> async.watch(saga, id, after, wait));
+  }
+
   /** Starts a saga, once for each id, and returns when the start is durable. */
   public <I> SagaStatus start(Saga<I, ?> saga, String id, I input) {
     return write(() -> async.start(saga, id, input));

@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -188,6 +189,9 @@ final class Node {
     backups =
         new Backups(config, host, new Peers(coreOffLoop(), peerQueries, views::name), metrics);
     cleanUp.push(backups::close);
+    HttpServer.Limits limits =
+        HttpServer.Limits.of(http.maxConnections(), config.memory().requests(), http.idleTimeout());
+    Semaphore watchers = new Semaphore(limits.watchers());
     server =
         new HttpServer(
             httpShares(clientLoops),
@@ -200,10 +204,10 @@ final class Node {
                     clusterMap::topology,
                     guard,
                     webhooks,
+                    watchers,
                     metrics.requests()),
             clientTls,
-            HttpServer.Limits.of(
-                http.maxConnections(), config.memory().requests(), http.idleTimeout()));
+            limits);
 
     warmUp = new WarmUp(host, new BusyRouters(this)::any, storage.scratch().resolve("training"));
     cleanUp.push(warmUp::stop);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.testkit.cluster.Timeline;
@@ -133,9 +134,27 @@ final class SagaWatch {
     for (int looks = dice.between(0, 2); looks > 0; looks--) {
       client.later(moment(), () -> send(Request.inspect(type, id)));
     }
+    if (dice.chance(0.2)) {
+      client.later(moment(), () -> follow(""));
+    }
     if (dice.chance(0.1)) {
       cancelAfter(moment());
     }
+  }
+
+  /** Watches it for as long as it keeps changing. */
+  private void follow(String after) {
+    Request request = new Request.Watch(new Address(type, id), true, after, 2000, "");
+    Status before = status;
+    client.once(
+        request,
+        response -> {
+          observe(request, before, response);
+          String version = Json.tree(response.body()).path("version").asString(after);
+          if (!version.equals(after) && !status.ended() && dice.chance(0.9)) {
+            follow(version);
+          }
+        });
   }
 
   private void cancelAfter(int millis) {

@@ -3,6 +3,7 @@ package dev.skald.simulation.load;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Flaw;
@@ -26,6 +27,12 @@ public final class TapeLoad implements Load {
     final List<Write> writes = new ArrayList<>();
     final List<List<Integer>> reads = new ArrayList<>();
     int knownLength;
+
+    /** What its one watcher saw last. */
+    String version = "";
+
+    int watchedLength;
+    boolean watched;
 
     History(String key) {
       this.key = key;
@@ -73,6 +80,9 @@ public final class TapeLoad implements Load {
 
   @Override
   public void act() {
+    if (dice.chance(0.2)) {
+      watch(dice.pick(tapes));
+    }
     if (dice.chance(0.5)) {
       read(dice.pick(tapes));
       return;
@@ -168,6 +178,46 @@ public final class TapeLoad implements Load {
                 "The answer to another body under the key of " + write, response.status(), 409));
   }
 
+  /** A watch is a read that may wait, and that owns up to every state which it passed over. */
+  private void watch(History tape) {
+    if (tape.watched) {
+      return;
+    }
+    tape.watched = true;
+    int known = tape.knownLength;
+    Request request =
+        new Request.Watch(
+            new Address("tape", tape.key), false, tape.version, dice.between(0, 3000), "");
+    client.once(
+        request,
+        response -> {
+          tape.watched = false;
+          if (Client.worthRepeating(response)) {
+            return;
+          }
+          JsonNode answer = Json.tree(Client.requireSuccess(request, response).body());
+          List<Integer> seen = Client.stateOf(response, Tape.class).marks();
+          observe(tape, known, seen);
+          int gained = seen.size() - tape.watchedLength;
+          Invariant.FEED_HAS_NO_GAP.require(
+              gained <= 1 || tape.version.isEmpty() || answer.has("skipped"),
+              () -> "A watch of tape/" + tape.key + " passed " + gained + " marks in silence");
+          tape.version = answer.path("version").asString();
+          tape.watchedLength = seen.size();
+          if (gained > 0) {
+            watch(tape);
+          }
+        });
+  }
+
+  private static void observe(History tape, int known, List<Integer> seen) {
+    Invariant.LINEARIZABLE_READS.require(
+        seen.size() >= known,
+        () -> "tape/" + tape.key + " showed " + seen.size() + " marks after " + known);
+    tape.reads.add(seen);
+    tape.knownLength = Math.max(tape.knownLength, seen.size());
+  }
+
   private void read(History tape) {
     int known = tape.knownLength;
     boolean query = dice.chance(0.3);
@@ -185,11 +235,7 @@ public final class TapeLoad implements Load {
                       ? Json.read(response.body(), Tape.class)
                       : Client.stateOf(response, Tape.class))
                   .marks();
-          Invariant.LINEARIZABLE_READS.require(
-              seen.size() >= known,
-              () -> "tape/" + tape.key + " showed " + seen.size() + " marks after " + known);
-          tape.reads.add(seen);
-          tape.knownLength = Math.max(tape.knownLength, seen.size());
+          observe(tape, known, seen);
         });
   }
 

@@ -24,6 +24,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
+import dev.skald.core.watch.Watchers;
 import dev.skald.core.webhook.EventLedger;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
@@ -52,6 +53,7 @@ final class Dispatcher {
   final CallRelease callRelease;
   final CallOwners callOwners;
   final Retries retries;
+  final Watchers watchers;
 
   Dispatcher(
       Context context,
@@ -78,6 +80,7 @@ final class Dispatcher {
     commands = new RepeatedCommands(context);
     events = new EventLedger(context);
     retries = new Retries(context);
+    watchers = new Watchers(context, objects.reader()::watch, sagas::watch);
     callRelease = new CallRelease(context, this::retry, item -> dismiss(item.owner(), item.name()));
   }
 
@@ -137,6 +140,7 @@ final class Dispatcher {
                   : objects.journal(page.address(), page.cursor(), pageSize(page)));
       case Request.Inspect inspect ->
           sagas.status(inspect.address(), inspect.waitMillis(), group, answer);
+      case Request.Watch watch -> watchers.add(watch, group, answer);
       case Request.Signal signal -> answer.accept(signal(signal));
       case Request.OpenEvent open -> answer.accept(events.open(open));
       case Request.SettleOffer settle -> answer.accept(events.settle(settle));

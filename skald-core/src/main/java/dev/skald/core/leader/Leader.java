@@ -134,6 +134,7 @@ public final class Leader {
             requests(WorkClass.NEW, admission.heavyCalls),
             requests(WorkClass.NEW, admission.statuses),
             requests(WorkClass.NEW, admission.starts),
+            task(WorkClass.NEW, dispatcher.watchers::hasWork, dispatcher.watchers::run),
             task(WorkClass.BULK, this::hasBulkEvents, () -> inbox.drain(Lane.EVENTS, handler)),
             bulkThatSends(sagas::anyTimerDue, sagas::runTimers),
             bulkThatSends(objects::anyScheduleDue, objects::fireSchedules),
@@ -241,6 +242,7 @@ public final class Leader {
   /** These groups of requests should wait no longer for their sagas. */
   public void hurry(List<Long> groups) {
     sagas.hurry(groups);
+    dispatcher.watchers.hurry(groups);
   }
 
   public void receiveParcel(int node, Input frame) {
@@ -420,6 +422,7 @@ public final class Leader {
     buildChange.tick();
     lostWrites.tick();
     dispatcher.callRelease.tick();
+    dispatcher.watchers.tick();
     if (directory != null) {
       directory.tick();
     }

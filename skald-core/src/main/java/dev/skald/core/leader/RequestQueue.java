@@ -16,6 +16,7 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.state.UnreadableRowException;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.watch.Watchers;
 import dev.skald.model.catalog.Address;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -262,6 +263,7 @@ final class RequestQueue {
         case Request.Start start -> context.names.listRow(start.address(), needed);
         case Request.Inspect inspect when !dispatcher.isResident(inspect.address()) ->
             needed.accept(Key.of(Table.SAGA.key(inspect.address())));
+        case Request.Watch watch -> needed.accept(Watchers.rowOf(watch));
         case Request.Signal signal -> needed.accept(Key.of(Table.SAGA.key(signal.address())));
         default -> {}
       }

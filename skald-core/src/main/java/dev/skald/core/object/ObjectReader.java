@@ -14,6 +14,7 @@ import dev.skald.core.request.Search;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.watch.Watchers;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.json.AnswerTypes;
@@ -47,6 +48,13 @@ public final class ObjectReader implements Owners {
     answer.text("typeHash", typeHash(model));
     return Response.ok(
         (object.state.length > 0 ? answer : answer.json("written", Json.write(false))).toBytes());
+  }
+
+  /** A read, for a watch. */
+  public Watchers.View watch(Address address) throws Failure {
+    Response answer = read(address);
+    ObjectRow object = ObjectRow.load(context.rows, address);
+    return new Watchers.View(answer, object.journalBegan, object.journal.number());
   }
 
   /** Its state in the form of this build, so after any migration. */

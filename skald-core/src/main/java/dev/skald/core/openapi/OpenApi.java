@@ -99,6 +99,7 @@ public final class OpenApi {
         .answers(200, "The state, which is the initial one if it was never written.", answer)
         .hashes(types.hashOf(object.stateType()))
         .finish();
+    watch(path, name, answer.deepCopy()).finish();
     journal(path, name);
     operation("get", path + "/schedules", name, "schedules", "List the schedules")
         .parameters("cursor", "limit")
@@ -258,6 +259,7 @@ public final class OpenApi {
       get.hashes(types.hashOf(saga.resultType()));
     }
     get.parameters("prefer").finish();
+    watch(path, name, withResult("SagaStatus", saga)).fails(404, 410).finish();
     journal(path, name);
     operation("get", "/v1/sagas/" + name, name, "list", "Scan the sagas")
         .parameters("prefix", "status", "from", "to", "partial", "cursor", "limit")
@@ -283,6 +285,12 @@ public final class OpenApi {
     return operation(method, path, saga.name(), id, summary)
         .answers(200, "The saga's status.", withResult("SagaStatus", saga))
         .fails(404, 410);
+  }
+
+  private Operation watch(String path, String type, ObjectNode read) {
+    return operation("get", path + "/watch", type, "watch", "Wait for a change")
+        .parameters("afterVersion", "prefer")
+        .answers(200, "What a read gives, with its version.", extending("Watched", read));
   }
 
   private void journal(String path, String type) {

@@ -71,6 +71,8 @@ public final class Placing {
           new Request.Start(
               to, r.body(), r.waitMillis(), r.trace(), r.caller(), r.key(), r.refuseInvalid());
       case Request.Inspect r -> new Request.Inspect(to, r.waitMillis(), r.caller());
+      case Request.Watch r ->
+          new Request.Watch(to, r.saga(), r.after(), r.waitMillis(), r.caller());
       case Request.Signal r ->
           new Request.Signal(
               to,

@@ -70,6 +70,7 @@ public sealed interface Request {
         || this instanceof Start
         || this instanceof Read
         || this instanceof Inspect
+        || this instanceof Watch
         || this instanceof Journal);
   }
 
@@ -326,6 +327,35 @@ public sealed interface Request {
     @Override
     public void check() {
       Addressed.super.check();
+      checkCount(waitMillis);
+    }
+  }
+
+  /**
+   * Answers as {@link Read} or {@link Inspect} does, with {@code "version"} and {@code "skipped"?},
+   * once there is something newer than the version {@code after} or the wait is over.
+   */
+  record Watch(Address address, boolean saga, String after, int waitMillis, String caller)
+      implements Addressed {
+    @Override
+    public int format() {
+      return Format.V6;
+    }
+
+    @Override
+    public boolean writes() {
+      return false;
+    }
+
+    @Override
+    public Watch afterWaiting(long millis) {
+      return new Watch(address, saga, after, (int) Math.max(0, waitMillis - millis), caller);
+    }
+
+    @Override
+    public void check() {
+      Addressed.super.check();
+      checkName(after);
       checkCount(waitMillis);
     }
   }

@@ -44,7 +44,8 @@ public final class RequestCodec {
     RECALL_EVENT,
     KEYED_START,
     SAME_COURSE,
-    ARM
+    ARM,
+    WATCH
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -68,6 +69,12 @@ public final class RequestCodec {
       case Request.Journal r -> begin(Tag.JOURNAL, r, out).string(r.cursor()).varint(r.limit());
       case Request.Inspect r ->
           begin(Tag.INSPECT, r, out).varint(r.waitMillis()).string(r.caller());
+      case Request.Watch r ->
+          begin(Tag.WATCH, r, out)
+              .bool(r.saga())
+              .string(r.after())
+              .varint(r.waitMillis())
+              .string(r.caller());
       case Request.Signal r ->
           beginSignal(r, out)
               .string(r.name())
@@ -138,6 +145,8 @@ public final class RequestCodec {
       case READ -> new Request.Read(Address.read(in), in.string());
       case JOURNAL -> new Request.Journal(Address.read(in), in.string(), in.varint());
       case INSPECT -> new Request.Inspect(Address.read(in), in.varint(), in.string());
+      case WATCH ->
+          new Request.Watch(Address.read(in), in.bool(), in.string(), in.varint(), in.string());
       case SIGNAL -> readSignal(0, null, null, in);
       case STORED_SIGNAL ->
           readSignal(

@@ -5,7 +5,7 @@ import dev.skald.core.request.Request;
 /** Each kind has its own queue at a leader, so that a flood of one gets only that kind refused. */
 public enum RequestKind {
   START,
-  /** Reads of sagas, which clients repeat the more often the longer sagas take. */
+  /** Watches, and reads of sagas, which clients repeat the more often the longer sagas take. */
   STATUS,
   /** Calls to objects, and other reads. */
   CALL,
@@ -15,6 +15,9 @@ public enum RequestKind {
     if (request instanceof Request.Start) {
       return START;
     }
-    return request instanceof Request.Inspect ? STATUS : request.isControl() ? CONTROL : CALL;
+    if (request instanceof Request.Inspect || request instanceof Request.Watch) {
+      return STATUS;
+    }
+    return request.isControl() ? CONTROL : CALL;
   }
 }

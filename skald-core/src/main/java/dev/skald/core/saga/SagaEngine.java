@@ -30,6 +30,7 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.UserCode;
+import dev.skald.core.watch.Watchers;
 import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.IndexModel;
@@ -200,6 +201,12 @@ public final class SagaEngine {
   public void status(Address address, int waitMillis, long group, Consumer<Response> answer)
       throws Failure {
     report(interventions.existing(address), waitMillis, ResultCode.OK, group, answer);
+  }
+
+  /** Its status, for a watch. */
+  public Watchers.View watch(Address address) throws Failure {
+    SagaRow saga = interventions.existing(address);
+    return new Watchers.View(describe(saga, ResultCode.OK), saga.startedAt, saga.journal.number());
   }
 
   /** Ends the waits of these groups of requests early. */

@@ -314,6 +314,9 @@ final class SagaStore {
     } else {
       resident.changed(saga);
       idle.changed(saga);
+      if (rows.hasListener()) {
+        rows.announce(saga.key());
+      }
     }
   }
 

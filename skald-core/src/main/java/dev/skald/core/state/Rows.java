@@ -81,6 +81,7 @@ public final class Rows {
 
   private @Nullable Ownership ownership;
   private @Nullable Predicate<Key> foreign;
+  private @Nullable Consumer<Key> listener;
 
   /** For a store that no leader runs. A migration that is due stays due. */
   public Rows(CommittedState committed) {
@@ -319,7 +320,24 @@ public final class Rows {
     earliestDeletion = Math.min(earliestDeletion, deletedAt);
   }
 
+  /** Has {@code listener}, or nobody, hear of each row that is put or deleted. */
+  public void listen(@Nullable Consumer<Key> listener) {
+    this.listener = listener;
+  }
+
+  public boolean hasListener() {
+    return listener != null;
+  }
+
+  /** Tells the listener of a change, which may be to resident work that stands for that row. */
+  public void announce(Key key) {
+    if (listener != null) {
+      listener.accept(key);
+    }
+  }
+
   private void change(Key key, @Nullable Row row, boolean inserted) {
+    announce(key);
     Slot slot = slots.find(key);
     if (slot == null) {
       slot = slots.add(key);

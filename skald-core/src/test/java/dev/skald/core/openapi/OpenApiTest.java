@@ -138,15 +138,18 @@ class OpenApiTest {
             "loan.list",
             "audit.list",
             "shelf.get",
+            "shelf.watch",
             "shelf.journal",
             "shelf.call.put",
             "shelf.call.list",
             "loan.start",
             "loan.get",
+            "loan.watch",
             "loan.cancel",
             "loan.journal",
             "loan.signal.returned",
             "audit.get",
+            "audit.watch",
             "audit.journal");
     assertThat(api.toString()).doesNotContain("Hidden");
   }

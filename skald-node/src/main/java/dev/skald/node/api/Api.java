@@ -42,6 +42,7 @@ import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -69,6 +70,7 @@ public final class Api implements Router {
       Supplier<Topology> topology,
       Guard guard,
       Webhooks webhooks,
+      Semaphore watchers,
       RequestMeters meters) {
     this.loop = loop;
     this.core = core;
@@ -110,6 +112,7 @@ public final class Api implements Router {
     routes.add(GET, "v1/openapi.json", TOKEN, in -> later(loop, views::openApi));
     routes.add(GET, "v1/routes", TOKEN, in -> now(views.routes(in.parameter("known"))));
 
+    new WatchRoutes(core, watchers).addTo(routes);
     new HealthRoutes(views, loop).addTo(routes);
     routes.add(
         GET, "", ANYONE, in -> now(new Answer(302, new byte[0], Map.of("location", "/console"))));

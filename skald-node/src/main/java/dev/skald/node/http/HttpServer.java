@@ -37,6 +37,11 @@ public final class HttpServer {
       return new Limits(connections, memory, 30, idleTimeout.toSeconds());
     }
 
+    /** How many watches leave other requests half of the connections, and most of the memory. */
+    public int watchers() {
+      return (int) Math.min(connections / 2, memory / 4096);
+    }
+
     Limits dividedBy(int loops) {
       return new Limits(
           Math.ceilDiv(connections, loops), memory / loops, transferSeconds, idleSeconds);

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,6 +65,7 @@ abstract class ApiFixture {
 
   volatile Supplier<Agreement> agreement = () -> Agreement.INITIAL;
   Webhooks webhooks = new Webhooks(App.named("none"), 0, agreement, Webhooks.TIMEOUT);
+  final Semaphore watchers = new Semaphore(2);
   Guard guard;
   HttpServer server;
   int port;
@@ -129,7 +131,14 @@ abstract class ApiFixture {
             loop -> false,
             loop ->
                 new Api(
-                    loop, fake, namesItself, () -> Topology.even(1, 40), guard, webhooks, meters),
+                    loop,
+                    fake,
+                    namesItself,
+                    () -> Topology.even(1, 40),
+                    guard,
+                    webhooks,
+                    watchers,
+                    meters),
             tls,
             limits);
     port = server.listen(new InetSocketAddress(TestLoops.LOOPBACK, 0));

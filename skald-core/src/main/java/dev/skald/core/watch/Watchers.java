@@ -1,0 +1,182 @@
+package dev.skald.core.watch;
+
+import dev.skald.core.context.TurnContext;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Table;
+import dev.skald.core.state.UnreadableRowException;
+import dev.skald.core.usercode.Failure;
+import dev.skald.model.catalog.Address;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One shard's watches. They are in memory only: a new leader is asked anew. A change only marks its
+ * key, which is read again between turns. Like any read's, that answer leaves with the commit.
+ */
+public final class Watchers {
+  /** A shard refuses to hold more. docs/watching.md states it. */
+  private static final int MOST = 50_000;
+
+  private static final long SWEEP_MILLIS = 250;
+
+  /**
+   * A read's answer, with the length of its owner's journal.
+   *
+   * @param began tells that journal from a deleted owner's of the same key
+   */
+  public record View(Response answer, long began, long turns) {}
+
+  /** Reads an object or a saga as a client does. */
+  public interface Reader {
+    View read(Address address) throws Failure;
+  }
+
+  private record Watcher(String seen, long until, long group, Consumer<Response> answer) {}
+
+  private record Watched(Address address, Reader reader, ArrayDeque<Watcher> watchers) {}
+
+  private final TurnContext context;
+  private final Reader objects;
+  private final Reader sagas;
+  private final Map<Key, Watched> watched = new LinkedHashMap<>();
+  private final SequencedSet<Key> toRead = new LinkedHashSet<>();
+
+  /** Gateways name these again until they are answered. */
+  private final Set<Long> hurried = new HashSet<>();
+
+  private int count;
+  private long nextSweep;
+
+  public Watchers(TurnContext context, Reader objects, Reader sagas) {
+    this.context = context;
+    this.objects = objects;
+    this.sagas = sagas;
+    nextSweep = context.loop.millis();
+  }
+
+  /** The row whose changes a watch waits for. */
+  public static Key rowOf(Request.Watch watch) {
+    return Key.of((watch.saga() ? Table.SAGA : Table.OBJECT).key(watch.address()));
+  }
+
+  /** Answers now, or once there is something new or its wait is over. */
+  public void add(Request.Watch watch, long group, Consumer<Response> answer) throws Failure {
+    Reader reader = watch.saga() ? sagas : objects;
+    Sight sight = sightOf(reader.read(watch.address()));
+    if (watch.waitMillis() == 0 || !sight.repeats(watch.after())) {
+      answer.accept(sight.answerAfter(watch.after()));
+      return;
+    }
+    if (count >= MOST) {
+      throw new Failure(ResultCode.BUSY, "the shard has " + MOST + " watchers already");
+    }
+    if (count++ == 0) {
+      context.rows.listen(this::changed);
+    }
+    long until = context.loop.millis() + watch.waitMillis();
+    watched
+        .computeIfAbsent(
+            rowOf(watch), row -> new Watched(watch.address(), reader, new ArrayDeque<>(1)))
+        .watchers
+        .add(new Watcher(sight.version, until, group, answer));
+  }
+
+  private void changed(Key row) {
+    if (watched.containsKey(row)) {
+      toRead.add(row);
+    }
+  }
+
+  /** Ends the waits of these groups of requests early. */
+  public void hurry(List<Long> groups) {
+    if (count > 0) {
+      hurried.addAll(groups);
+    }
+  }
+
+  public boolean hasWork() {
+    return !toRead.isEmpty();
+  }
+
+  /** Reads what has changed, once for all its watchers, while there is room. */
+  public void run() {
+    while (hasWork() && context.hasRoom()) {
+      Key row = toRead.removeFirst();
+      Watched one = watched.get(row);
+      if (one != null) {
+        tell(row, one);
+      }
+    }
+    if (count == 0) {
+      context.rows.listen(null);
+    }
+  }
+
+  private void tell(Key row, Watched one) {
+    Sight sight = sightOf(readOrFail(one));
+    long now = context.loop.millis();
+    for (int left = one.watchers.size(); left > 0; left--) {
+      if (!context.batch.hasRoomForAnswers()) {
+        toRead.add(row);
+        break;
+      }
+      Watcher watcher = one.watchers.remove();
+      if (watcher.until > now && sight.repeats(watcher.seen)) {
+        one.watchers.add(new Watcher(sight.version, watcher.until, watcher.group, watcher.answer));
+      } else {
+        count--;
+        watcher.answer.accept(sight.answerAfter(watcher.seen));
+      }
+    }
+    if (one.watchers.isEmpty()) {
+      watched.remove(row);
+    }
+  }
+
+  private static View readOrFail(Watched one) {
+    try {
+      return one.reader.read(one.address);
+    } catch (Failure failure) {
+      return new View(failure.toResponse(), 0, 0);
+    } catch (UnreadableRowException unreadable) {
+      return new View(
+          Response.problem(ResultCode.FAILED, "it needs a row that can't be read"), 0, 0);
+    }
+  }
+
+  private Sight sightOf(View view) {
+    return new Sight(view.answer(), context.restores.history(), view.began(), view.turns());
+  }
+
+  /** Finds the watches whose time is up. */
+  public void tick() {
+    long now = context.loop.millis();
+    if (now < nextSweep) {
+      return;
+    }
+    nextSweep = now + SWEEP_MILLIS;
+    watched.forEach((row, one) -> sweep(row, one.watchers, now));
+    hurried.clear();
+  }
+
+  private void sweep(Key row, ArrayDeque<Watcher> watchers, long now) {
+    for (int left = watchers.size(); left > 0; left--) {
+      Watcher watcher = watchers.remove();
+      if (watcher.until <= now || (!hurried.isEmpty() && hurried.contains(watcher.group))) {
+        watcher = new Watcher(watcher.seen, now, watcher.group, watcher.answer);
+        toRead.add(row);
+      }
+      watchers.add(watcher);
+    }
+  }
+}
