@@ -77,8 +77,7 @@ public final class Skald implements AutoCloseable {
 
   static {
     // HttpURLConnection would resend a POST that had no answer. If it then can't connect, the
-    // action
-    // sees only that, and says that nothing was sent.
+    // action sees only that, and says that nothing was sent.
     System.getProperties().putIfAbsent("sun.net.http.retryPost", "false");
   }
 

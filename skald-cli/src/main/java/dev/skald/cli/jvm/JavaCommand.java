@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 /** Makes the command lines of nodes, on the JVM that runs this tool. */
 public final class JavaCommand {
   private static final String CLASSPATH = "-cp";
+  private static final String RESEND_POSTS = "-Dsun.net.http.retryPost=";
   private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
   private static final Pattern WORD = Pattern.compile("(?:[^\\s\"']|\"[^\"]*\"|'[^']*')++");
 
@@ -50,6 +51,8 @@ public final class JavaCommand {
     command.add("-XX:+PerfDisableSharedMem");
     // A node shortens the cache of addresses itself, but too late if a framework has looked one up.
     command.add("-Dsun.net.inetaddr.ttl=1");
+    // It also turns this off too late, if the application has made a request before it starts.
+    command.add(RESEND_POSTS + false);
     if (System.getProperty("os.name").equals("Linux")) {
       // Lookups in recent batches are scattered, and each would otherwise miss the TLB.
       command.add("-XX:+UseTransparentHugePages");
@@ -97,10 +100,13 @@ public final class JavaCommand {
         folder.toString());
   }
 
+  /** It also gets any flag that a new build relies on, and an earlier release did not give. */
   public static List<String> withClasspath(List<String> command, String classpath) {
     List<String> changed = new ArrayList<>(command);
     changed.set(classpathIndex(command), classpath);
-    return changed;
+    return command.stream().anyMatch(flag -> flag.startsWith(RESEND_POSTS))
+        ? changed
+        : withFlags(changed, List.of(RESEND_POSTS + false));
   }
 
   public static List<String> withFlags(List<String> command, List<String> flags) {
