@@ -374,8 +374,11 @@ public final class Leader {
     BooleanSupplier turns = context.time.takeCheck();
     BooleanSupplier waits = hasChanges() ? context.time.checkOfWaits() : null;
     if (turns == null) {
-      // A follower of 0.5.0 takes a suspended leader's entries.
-      return waits == null ? null : new TimeCheck(waits, context.rows.writes(Format.V6));
+      // A follower of 0.5.0 takes a suspended leader's entries. And an entry that is sent ahead of
+      // its check costs an election if that fails.
+      return waits == null
+          ? null
+          : new TimeCheck(waits, context.rows.writes(Format.V6) && !context.time.hasJustWoken());
     }
     return new TimeCheck(
         waits == null ? turns : () -> turns.getAsBoolean() && waits.getAsBoolean(), false);

@@ -227,6 +227,12 @@ public final class ShardClock {
     return own;
   }
 
+  /** Whether the machine is known to have slept, and no round trip has shown the time since. */
+  boolean hasJustWoken() {
+    own(loop.millis());
+    return wokeAt != UNKNOWN && !lastAsked(null).bounded();
+  }
+
   long stoodStillAt() {
     return stoodStillAt;
   }

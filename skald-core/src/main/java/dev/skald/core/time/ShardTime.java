@@ -155,6 +155,11 @@ public final class ShardTime {
     return clock.missesPeer() ? () -> wasNotBehind(used) : null;
   }
 
+  /** Whether {@link #checkOfWaits} is likely to fail, since the machine is known to have slept. */
+  public boolean hasJustWoken() {
+    return clock.hasJustWoken();
+  }
+
   private boolean wasNotBehind(long offsetUsed) {
     ShardClock.Estimate time = clock.estimate(passed);
     long reached = time.certain() ? time.earliest() : clock.latestReading();
