@@ -1,5 +1,6 @@
-"""Clients make calls with keys, each of which sets a reminder, and repeat earlier ones with the same body and with
-another. Meanwhile a cluster of 0.5.0 is rolled to this build, split, killed, given empty disks, and restored from a backup.
+"""Clients make calls with keys, some a Kafka sink's, each of which sets a reminder, and repeat earlier ones
+with the same body and with another.
+Meanwhile a cluster of 0.5.0 is rolled to this build, split, killed, given empty disks, and restored from a backup.
 It fails unless every repeat gets its first answer or 409, and every call and reminder counts once, reminders in order."""
 
 import os
@@ -12,7 +13,7 @@ from operating import QUICK_JVM, await_format, describe, empty_disk, errors, kil
 from restoring import back_up, compiled_for, lose_and_restore
 from works import split_any
 
-OBJECTS, BATCH = 3000, 100
+OBJECTS, BATCH, SINKS = 3000, 100, [16 * "a", 16 * "b"]
 old = os.environ.get("OLD") or release("0.5.0")
 old_classes, new_classes = (compiled_for(each, "Tally.java", 1) for each in (old, CHECKOUT))
 c = Cluster("Tally", old_classes, jvm=QUICK_JVM, checkout=old)
@@ -29,7 +30,16 @@ def send(calls):
     return [answers[i] for i in range(len(calls))]
 
 
+def record_key():
+    return f"kafka:topic:0:{random.getrandbits(60)}:1:add:{SINKS[0]}::call"
+
+
 def repeat(firsts):
+    """Half of the records come again through a sink of another name."""
+    sink = random.choice(SINKS)
+    firsts = [
+        (call | {"idempotencyKey": call["idempotencyKey"].replace(SINKS[0], sink)}, first) for call, first in firsts
+    ]
     for (call, first), again in zip(firsts, send([call for call, _ in firsts])):
         if again != first:
             wrong.append(f"{call['idempotencyKey']} got {str(again)[:60]} after {str(first)[:60]}")
@@ -45,7 +55,7 @@ def client():
                 "type": "counter",
                 "key": f"c{key}",
                 "handler": "add",
-                "idempotencyKey": os.urandom(8).hex(),
+                "idempotencyKey": random.choice([os.urandom(8).hex(), record_key()]),
                 "body": {"text": os.urandom(300).hex(), "remindAt": int(time.time() + random.uniform(2, 12)) * 1000},
             }
             for key in random.sample(range(OBJECTS), BATCH)

@@ -12,7 +12,7 @@ class JavaCommandTest {
 
   @Test
   void aNodeResendsNoPostWhateverItsApplicationDoesFirst() {
-    assertThat(JavaCommand.node(new Memory(Memory.LEAST), List.of(), "a", "Main", Path.of("n")))
+    assertThat(JavaCommand.node(new Memory(Memory.LEAST), 1, List.of(), "a", "Main", Path.of("n")))
         .containsOnlyOnce(NO_RESEND);
   }
 
