@@ -66,3 +66,8 @@ The last ones were not the machines that lost most time to their neighbours. The
 
 With the Java client, which sends each start to its leader's router, the p50 was 140 to 165 ms and the p99 about 950. A host's loss of power changed neither. A router's raised the p50 to 220 ms for 20 s, and the p99 to 1.5 s in one period.
 No checkout was refused or dropped, and the six audits that ended in time passed. A backup that began in that run had not ended after 100 s: it started again when one node lacked its cut.
+
+## The next question
+
+Three remedies followed, none of which one machine can judge: hosts split and take back shards only when that pays, a one-loop node has two compiler threads, and a router spaces its writes by the link's round trip.
+We also guessed that a hop waits in the tunnel of its router's machine, so that twice as many routers of half the size would be quicker. What is the tail now, and where does a hop wait?
