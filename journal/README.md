@@ -105,6 +105,7 @@ Read these first. Every other entry follows, by subject.
 | [Leaving and returning](leaving-and-returning.md) | Only a returning node knows when it is ready to lead again. |
 | [Health](health.md) | Load balancers and operators ask different questions, and need different answers. |
 | [A slow host](slow-hosts.md) | A slow host costs more than a dead one, and comparing two followers finds it. |
+| [A hand-over or a split must pay for itself](paying-for-itself.md) | Only a leader that can't keep up splits a shard, or recalls a host that keeps turning slow. Six compiler threads crowd a single core. |
 
 ## Overload
 
