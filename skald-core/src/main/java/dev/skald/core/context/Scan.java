@@ -22,7 +22,14 @@ import org.jspecify.annotations.Nullable;
  * page holds up the shard's other work only briefly, and it may be empty before the end.
  */
 public final class Scan {
-  private static final int ROWS_EXAMINED = 1024;
+  /** Keys are read in stretches of so many, or fewer where rows are large or lately deleted. */
+  private static final int STRETCH = 1024;
+
+  private static final int MOST_STRETCHES = 32;
+
+  /** A page that has room reads another stretch only if it has taken less than this so far. */
+  private static final long GOES_ON_NANOS = 4_000_000;
+
   private static final int PAGE_BYTES = 1 << 20;
 
   private Scan() {}
@@ -55,9 +62,16 @@ public final class Scan {
       String field,
       Function<Key, @Nullable JsonObject> describe)
       throws Failure {
-    KeyPage keys = keysOf(source, table, cursor);
     return page(
-        context, List.of(), keys, 1, isFull, field, describe, Cursors.before(context.shard.end()));
+        context,
+        List.of(),
+        after(table.key(), cursor),
+        from -> keysOf(source, table, from),
+        1,
+        isFull,
+        field,
+        describe,
+        Cursors.before(context.shard.end()));
   }
 
   /**
@@ -72,12 +86,13 @@ public final class Scan {
       String field,
       Function<Key, @Nullable JsonObject> describe)
       throws Failure {
-    KeyPage keys = keysOf(context.rows::page, table, cursor);
+    Key first = after(table.key(), cursor);
     List<JsonObject> head = Cursors.decode(cursor).length <= Integer.BYTES ? unstored : List.of();
     return page(
         context,
         head,
-        keys,
+        first,
+        from -> keysOf(context.rows::page, table, from),
         1,
         rows -> rows >= Math.max(1, limit - head.size()),
         field,
@@ -85,10 +100,9 @@ public final class Scan {
         Cursors.before(context.shard.end()));
   }
 
-  private static KeyPage keysOf(KeyPage.Source source, Table table, String cursor) throws Failure {
+  private static KeyPage keysOf(KeyPage.Source source, Table table, Key from) {
     Key end = Key.of(table.key()).endOfPrefix();
-    Key from = after(table.key(), cursor);
-    return endingBetweenHashes(source.page(from, end, ROWS_EXAMINED), from);
+    return endingBetweenHashes(source.page(from, end, STRETCH), from);
   }
 
   private static KeyPage endingBetweenHashes(KeyPage page, Key from) {
@@ -127,37 +141,61 @@ public final class Scan {
       throws Failure {
     int length = prefix.size();
     Key end = Key.of(prefix).endOfPrefix();
-    KeyPage keys = context.rows.page(after(prefix, cursor), end, ROWS_EXAMINED);
-    return page(context, List.of(), keys, length, rows -> rows >= limit, field, describe, null);
+    return page(
+        context,
+        List.of(),
+        after(prefix, cursor),
+        from -> context.rows.page(from, end, STRETCH),
+        length,
+        rows -> rows >= limit,
+        field,
+        describe,
+        null);
   }
 
   private static Response page(
       BatchContext context,
       List<JsonObject> head,
-      KeyPage page,
+      Key first,
+      Function<Key, KeyPage> stretchFrom,
       int prefixLength,
       IntPredicate isFull,
       String field,
       Function<Key, @Nullable JsonObject> describe,
       byte @Nullable [] afterLast) {
-    List<Key> keys = page.keys();
+    long began = context.loop.nanos();
     List<JsonObject> rows = new ArrayList<>();
-    PageTimer timer = new PageTimer(context.loop);
-    Key rest = null;
-    for (int at = 0, bytes = 0; at < keys.size() && rest == null; at++) {
-      Key key = keys.get(at);
-      JsonObject row = describe.apply(key);
-      if (row != null) {
-        rows.add(row);
-        bytes += row.size();
+    int bytes = 0;
+    Key rest = first;
+    boolean goesOn = true;
+    for (int stretches = 1; goesOn && rest != null; stretches++) {
+      KeyPage stretch = stretchFrom.apply(rest);
+      List<Key> keys = stretch.keys();
+      PageTimer timer = new PageTimer(context.loop);
+      rest = null;
+      for (int at = 0; at < keys.size() && rest == null; at++) {
+        Key key = keys.get(at);
+        JsonObject row = describe.apply(key);
+        if (row != null) {
+          rows.add(row);
+          bytes += row.size();
+        }
+        if (at + 1 < keys.size()
+            && (isFull.test(rows.size()) || bytes >= PAGE_BYTES || timer.ranOut())) {
+          // A cursor may spell out a row that the reader has seen, or one under its own prefix.
+          rest =
+              row != null || prefixLength > 1 ? key.next() : betweenHashes(key, keys.get(at + 1));
+        }
       }
-      if (at + 1 < keys.size()
-          && (isFull.test(rows.size()) || bytes >= PAGE_BYTES || timer.ranOut())) {
-        // A cursor may spell out a row that the reader has seen, or one under its own prefix.
-        rest = row != null || prefixLength > 1 ? key.next() : betweenHashes(key, keys.get(at + 1));
-      }
+      goesOn =
+          rest == null
+              && keys.size() > STRETCH / 2
+              && stretches < MOST_STRETCHES
+              && !isFull.test(rows.size())
+              && bytes < PAGE_BYTES
+              && context.loop.nanos() - began < GOES_ON_NANOS;
+      rest = rest == null ? stretch.next() : rest;
     }
-    rest = rest == null ? page.next() : rest;
     byte[] next = rest != null ? placeOf(rest, prefixLength) : afterLast;
     rows.addAll(0, head);
     return Response.ok(Cursors.page(field, rows, next));

@@ -154,6 +154,38 @@ class BoundedWorkTest {
     assertThat(listed).containsExactlyInAnyOrderElementsOf(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 1000})
+  void aListingOfFewRowsAmongManyOthersTakesFewPagesAndMissesNone(int limit) throws Failure {
+    List<String> expected = new ArrayList<>();
+    for (int i = 0; i < 100_000; i++) {
+      Address object = new Address(i % 500 == 0 ? "doc" : "secret", "k" + i);
+      store.preload(Table.OBJECT.key(object), Bytes.EMPTY);
+      if (upper.holds(object.hash()) && object.type().equals("doc")) {
+        expected.add(object.key());
+      }
+    }
+    Context context = shard.newContext();
+    Function<Key, JsonObject> docs =
+        row -> Address.read(row.from(Table.OWNER_AT)).type().equals("doc") ? describe(row) : null;
+    List<String> listed = new ArrayList<>();
+    int pages = 0;
+
+    for (String cursor = ""; cursor != null; pages++) {
+      assertThat(new String(Cursors.decode(cursor), ISO_8859_1)).doesNotContain("secret");
+      JsonNode page =
+          Json.tree(
+              Scan.ofShard(context, context.rows::page, Table.OBJECT, cursor, limit, "rows", docs)
+                  .body());
+      assertThat(page.get("rows").size()).isLessThanOrEqualTo(limit);
+      listed.addAll(page.findValuesAsString("key"));
+      cursor = page.hasNonNull("next") ? page.get("next").asString() : null;
+    }
+
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(pages).isLessThanOrEqualTo(2 + expected.size() / limit);
+  }
+
   @Test
   void onePauseDoesNotCutAPageShort() throws Failure {
     Address owner = new Address("doc", "d");
