@@ -2,10 +2,16 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.Saga;
+import dev.skald.api.Step;
+import dev.skald.api.Turn;
 import dev.skald.core.request.Request;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.testkit.cluster.Node;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +21,40 @@ import org.junit.jupiter.api.Test;
 class ColdReadsTest {
   private static final int KEYS = 2000;
   private static final int MISS_MICROS = 3000;
+
+  private static final Saga<Gate, Void> WAITS =
+      Saga.of(
+          "waits",
+          Gate.class,
+          plan -> {
+            plan.step("enter", (gate, done) -> new Gate.Enter().to(gate.name));
+            plan.awaitSignal("go", Boolean.class, Duration.ofHours(1));
+            return plan.step("leave", (gate, done) -> new Gate.Enter().to(gate.name));
+          });
+
+  /** A saga of the same name waits at it. */
+  public record Gate(String name) {
+    public record Enter() implements Step<Gate> {
+      @Override
+      public Gate apply(Gate gate, Turn<Gate> turn) {
+        return new Gate(turn.key());
+      }
+
+      @Override
+      public Gate undo(Gate gate, Turn<Gate> turn) {
+        return gate;
+      }
+    }
+
+    @Exposed
+    public record Open() implements Event<Gate> {
+      @Override
+      public Gate apply(Gate gate, Turn<Gate> turn) {
+        turn.signal(WAITS, turn.key(), "go", true);
+        return gate;
+      }
+    }
+  }
 
   @Test
   void noLoopReadsAColdRowItselfAndManyAreReadAtOnce() {
@@ -48,6 +88,34 @@ class ColdReadsTest {
     // A shard reads its own marks and counts once.
     for (Node node : shop.cluster.nodes()) {
       assertThat(node.disk().missesOnLoops()).isLessThan(10);
+    }
+  }
+
+  @Test
+  void noLoopReadsTheRowsOfAWaitingSagaThatIsSignalled() {
+    int sagas = 300;
+    Shop shop =
+        new Shop(3, 1, 500, 1, app -> app.object("gate", new Gate("")).saga(WAITS));
+    for (int key = 0; key < sagas; key++) {
+      shop.ask(Request.start("waits", "k" + key, Json.write(new Gate("k" + key)), 0));
+    }
+    shop.run(30);
+    emptyCaches(shop);
+    shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(MISS_MICROS));
+
+    for (int key = 0; key < sagas; key++) {
+      Request open = Request.call("gate", "k" + key, "open", Json.write(Map.of()), "once");
+      shop.anyNode().submit(List.of(open), answers -> {});
+      shop.time.runFor(3);
+    }
+    shop.run(3);
+
+    for (Node node : shop.cluster.nodes()) {
+      assertThat(node.disk().missesOnLoops()).isLessThan(10);
+    }
+    for (int key = 0; key < sagas; key++) {
+      byte[] status = shop.ask(Request.inspect("waits", "k" + key)).body();
+      assertThat(Json.tree(status).get("status").asString()).isEqualTo("completed");
     }
   }
 

@@ -21,7 +21,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,7 +165,7 @@ public final class Inbox {
     }
   }
 
-  private Predicate<Envelope.StepReply> needsRow = reply -> true;
+  private Prefetch.Needs<Envelope> spilled = (message, needed) -> {};
   private Consumer<List<Envelope>> warmer = messages -> {};
   private BiConsumer<String, RuntimeException> blocked = (channel, cause) -> {};
   private Consumer<String> unblocked = channel -> {};
@@ -396,9 +395,9 @@ public final class Inbox {
     this.awaitsSplit = awaitsSplit;
   }
 
-  /** Tells which replies are for a saga that has a row. The others wait for no read. */
-  public void fetchSagasOnlyIf(Predicate<Envelope.StepReply> needsRow) {
-    this.needsRow = needsRow;
+  /** Names the rows that a message will read if its saga or its step is no longer resident. */
+  public void fetchSpilledWith(Prefetch.Needs<Envelope> spilled) {
+    this.spilled = spilled;
   }
 
   /** Tells of each channel whose next message keeps being dropped, and of any that goes on. */
@@ -422,11 +421,9 @@ public final class Inbox {
           case Envelope.Step step -> needed.accept(Key.of(Table.OBJECT.key(step.to())));
           case Envelope.Undo undo -> needed.accept(Key.of(Table.OBJECT.key(undo.to())));
           case Envelope.Start start -> context.names.listRow(start.saga(), needed);
-          case Envelope.StepReply reply when needsRow.test(reply) ->
-              needed.accept(Key.of(Table.SAGA.key(reply.saga())));
           case Envelope.ChildStart start -> context.names.listRow(start.child(), needed);
           case Envelope.ChildOrder order -> needed.accept(Key.of(Table.SAGA.key(order.child())));
-          default -> {}
+          case Envelope other -> spilled.list(other, needed);
         }
       }
     } catch (MalformedException bad) {

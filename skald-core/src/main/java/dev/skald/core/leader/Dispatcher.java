@@ -110,6 +110,25 @@ final class Dispatcher {
     }
   }
 
+  /** Names the rows that a message will read, of a saga or a step's key that has left memory. */
+  void listSpilledRows(Envelope envelope, Consumer<Key> needed) {
+    switch (envelope) {
+      case Envelope.StepReply reply -> listRows(reply.saga(), needed);
+      case Envelope.Signal signal -> listRows(signal.saga(), needed);
+      case Envelope.Cancel cancel -> listRows(cancel.saga(), needed);
+      case Envelope.FreeKey message -> objects.listRows(message, needed);
+      default -> {}
+    }
+  }
+
+  /** Names the rows that a saga needs in order to go on, unless it is in memory. */
+  void listRows(Address saga, Consumer<Key> needed) {
+    if (!sagas.isResident(saga)) {
+      needed.accept(Key.of(Table.SAGA.key(saga)));
+      needed.accept(Key.of(Table.SAGA_INPUT.key(saga)));
+    }
+  }
+
   /** Whether that saga is in memory, and so has no row to read. */
   boolean isResident(Address saga) {
     return sagas.isResident(saga);

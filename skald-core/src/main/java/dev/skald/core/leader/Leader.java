@@ -98,7 +98,6 @@ public final class Leader {
     indexes =
         new IndexEngine(
             context, outbox, postings, objects.reader(), sagas.indexed(), sagas.counts()::page);
-    inbox.fetchSagasOnlyIf(reply -> !sagas.isResident(reply.saga()));
     directory = context.shard.id() == Directory.SHARD ? new Directory(context) : null;
     surveys = new LossSurveys(context, outbox, journal, sagas);
     lostWrites = new LostWrites(context, outbox, sagas.torn(), surveys);
@@ -115,6 +114,7 @@ public final class Leader {
             directory,
             stoppages);
     inbox.warmWith(dispatcher::warm);
+    inbox.fetchSpilledWith(dispatcher::listSpilledRows);
     admission = new Admission(context, dispatcher, objects, stoppages);
     census = new StalledCensus(context);
     cleanup = new SplitCleanup(context, sagas);

@@ -264,7 +264,7 @@ final class RequestQueue {
         case Request.Inspect inspect when !dispatcher.isResident(inspect.address()) ->
             needed.accept(Key.of(Table.SAGA.key(inspect.address())));
         case Request.Watch watch -> needed.accept(Watchers.rowOf(watch));
-        case Request.Signal signal -> needed.accept(Key.of(Table.SAGA.key(signal.address())));
+        case Request.Signal signal -> dispatcher.listRows(signal.address(), needed);
         default -> {}
       }
     }

@@ -160,6 +160,11 @@ public final class ObjectEngine {
     steps.freeKey(message);
   }
 
+  /** Names the key's row, if it may have one. */
+  public void listRows(Envelope.FreeKey message, Consumer<Key> needed) {
+    steps.listRows(message, needed);
+  }
+
   /** Names the rows that a call will read. */
   public static void listRows(Request.Call call, Consumer<Key> needed) {
     needed.accept(Key.of(Table.OBJECT.key(call.address())));

@@ -81,7 +81,7 @@ final class SpilledKeys {
     return Math.floorMod(Bytes.mix(id.nonce() + id.branch()), filterBytes);
   }
 
-  private boolean mayHave(StepId id) {
+  boolean mayHave(StepId id) {
     return !isCounted(id) || (counted > 0 && filter[placeOf(id)] > 0);
   }
 

@@ -38,6 +38,10 @@ final class StepKeys {
     return key != null ? StepRecord.read(key.encoded()) : spilled.find(id);
   }
 
+  boolean mayHaveRow(StepId id) {
+    return resident.find(id) == null && spilled.mayHave(id);
+  }
+
   /** The key must be new. */
   void add(StepId id, StepRecord step) {
     resident.add(id, encode(step), context.passed());

@@ -13,6 +13,7 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.object.StepRecord.StepId;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.state.Key;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
@@ -22,6 +23,7 @@ import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Output;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -291,6 +293,13 @@ final class Steps {
 
   private void reply(Envelope.Undo undo, Envelope.StepReply.Kind kind, byte[] reason) {
     outbox.post(new Envelope.StepReply(undo.saga(), undo.key(), kind, "", reason));
+  }
+
+  void listRows(Envelope.FreeKey message, Consumer<Key> needed) {
+    StepId id = new StepId(message.destination(), message.key());
+    if (keys.mayHaveRow(id)) {
+      needed.accept(id.rowKey());
+    }
   }
 
   void freeKey(Envelope.FreeKey message) {
