@@ -148,6 +148,7 @@ public final class Api implements Router {
             maxBody,
             entry.access() != ANYONE,
             entry.kind() == Kind.BATCH,
+            entry.kind() == Kind.READ && entry.access() == READ,
             timed(entry.kind(), entry.handler().prepare(in)));
       }
     }

@@ -37,6 +37,7 @@ final class Connections {
   final HttpServer.Limits limits;
   final HeadParser heads = new HeadParser();
   final SpareBuffer spareBuffer;
+  final ReadAnswers readAnswers;
   final AtomicInteger count = new AtomicInteger();
   final AtomicInteger openRequests = new AtomicInteger();
 
@@ -72,6 +73,7 @@ final class Connections {
       HttpServer.Limits limits,
       Runnable onDecided) {
     this.loop = loop;
+    readAnswers = new ReadAnswers(loop::atEndOfRound, loop::inSpareTime);
     this.router = router;
     this.tls = tls;
     this.limits = limits;

@@ -56,6 +56,7 @@ final class Exchange implements Consumer<Answer>, Runnable {
   private long held;
   private long since;
   private boolean anonymous;
+  private boolean read;
   private boolean keepAlive;
   private boolean received;
   private boolean running;
@@ -91,6 +92,7 @@ final class Exchange implements Consumer<Answer>, Runnable {
       Router.Route found = connections.router.route(request, this::hurried);
       client.authenticated |= found.authenticated();
       anonymous = !found.authenticated();
+      read = found.read();
       checkSize(request.length(), found);
       String encoding = request.headers().first(CONTENT_ENCODING);
       if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
@@ -283,6 +285,8 @@ final class Exchange implements Consumer<Answer>, Runnable {
     client.unwrittenBytes += answer.body().length;
     if (answer.status() == 429) {
       connections.loop.inSpareTime(this); // Its connection brings nothing more until then.
+    } else if (read) {
+      connections.readAnswers.add(this);
     } else {
       connections.loop.atEndOfRound(this);
     }

@@ -15,8 +15,9 @@ public interface Router {
    *
    * @param authenticated whether the client has proved itself, which earns it more room
    * @param bulky whether its answer may be long, and can't be had again by a repeat
+   * @param read whether it reads an object, so that in a flood its answer may yield to other work
    */
-  record Route(int maxBody, boolean authenticated, boolean bulky, Action action) {}
+  record Route(int maxBody, boolean authenticated, boolean bulky, boolean read, Action action) {}
 
   /**
    * Called before the body is read, so that a rejected request takes no memory.
