@@ -94,8 +94,7 @@ class ColdReadsTest {
   @Test
   void noLoopReadsTheRowsOfAWaitingSagaThatIsSignalled() {
     int sagas = 300;
-    Shop shop =
-        new Shop(3, 1, 500, 1, app -> app.object("gate", new Gate("")).saga(WAITS));
+    Shop shop = new Shop(3, 1, 500, 1, app -> app.object("gate", new Gate("")).saga(WAITS));
     for (int key = 0; key < sagas; key++) {
       shop.ask(Request.start("waits", "k" + key, Json.write(new Gate("k" + key)), 0));
     }

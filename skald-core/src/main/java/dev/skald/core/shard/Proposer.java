@@ -199,9 +199,10 @@ final class Proposer {
     boolean due = leader.commitDue(more, !unchanging(current));
     if (due) {
       boolean full = leader.batchIsFull();
-      commit(current);
+      // A lone member confirms as this round is flushed, and no frame or sync would start another.
+      boolean confirms = commit(current);
       // The new batch has room for whatever the last one had to leave.
-      return more || full || speculation == null || leader.hasWork();
+      return more || full || confirms || speculation == null || leader.hasWork();
     }
     if (current.splitter().closing()) {
       byte[] split = current.splitter().entry(state);
@@ -215,7 +216,8 @@ final class Proposer {
     return more;
   }
 
-  private void commit(Speculation current) {
+  /** Returns whether the batch waits for {@link Replica#confirm}, and not for an entry. */
+  private boolean commit(Speculation current) {
     Leader leader = current.leader();
     TimeCheck timeCheck = leader.takeTimeCheck();
     byte[] entry = null;
@@ -233,7 +235,9 @@ final class Proposer {
       // An entry can't be taken back once it is in the log, so the time is confirmed first.
       unconfirmed = timeCheck == null ? null : new Unconfirmed(entry, timeCheck.timeWasRight());
       await(replica.confirm(term));
+      return true;
     }
+    return false;
   }
 
   /** A batch that is known to fail already is only run again, which needs no election. */
