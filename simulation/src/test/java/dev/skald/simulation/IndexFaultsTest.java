@@ -119,6 +119,37 @@ class IndexFaultsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aDeployThatLeavesAnIndexAloneNeverTakesItAway(long seed) {
+    Saga<String, String> saga =
+        Saga.of(
+            "wait",
+            String.class,
+            plan -> plan.awaitSignal("go", String.class, Duration.ofSeconds(1)));
+    Index<Void> byInput = Index.of(saga, "it").by("input");
+    App first = BY_COLOUR.saga(saga).index(byInput);
+    start(first, 5, seed);
+    client.persist(Request.start("wait", "s", Json.write("ada"), 0));
+    finish();
+    List<String> expected = cardsOf(1);
+    Catalog catalog = new Catalog(first);
+    Lookup.Question ada = new Lookup.Question("wait", "it", List.of("ada"), false, "", 10);
+    new Reshaper(cluster).split(cluster.topology().shards().getFirst());
+    App otherCode = BY_COLOUR.saga(saga).index(byInput);
+    App oneMore = first.index(Index.of(Card.class, "other").by("size"));
+    for (App build : List.of(otherCode, oneMore, first)) {
+      for (Node node : cluster.nodes()) {
+        restart(node, build);
+        for (int i = 0; i < 20; i++) {
+          assertThat(keysIn(lookUp(1))).isEqualTo(expected);
+          assertThat(new String(lookUp(catalog, ada).body(), UTF_8)).contains("\"id\":\"s\"");
+          cluster.time().runFor(random.nextInt(100));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void anIndexIsFilledAgainOnceANodeIsGivenUp(long seed) {
     start(BY_COLOUR, 3, seed);

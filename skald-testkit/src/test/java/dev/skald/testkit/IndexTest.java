@@ -3,6 +3,7 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
@@ -185,6 +186,37 @@ class IndexTest {
     sim.start(run, "r", new Run("May", 200)).await();
     assertThat(sim.find(byName, "May", "completed")).containsExactly("r");
     assertThat(Run.READS).hasValueLessThan(20);
+  }
+
+  /** It is stored as an {@link Order} is, and shows something else. */
+  record Rounded(Optional<Buyer> buyer, Stage stage, long owed) {
+    Rounded {
+      owed = owed / 10 * 10;
+    }
+
+    @Override
+    public Stage stage() {
+      return Stage.CLOSED;
+    }
+  }
+
+  @Test
+  void anIndexGoesByStoredValuesWhateverTheCodeMakesOfThem() throws Refusal {
+    Sim sim = Sim.of(App.named("shop").object("order", NO_ORDER).index(ANY.by("owed", "stage")));
+    sim.send(new Order.Place("ada", Stage.OPEN, 16), "a");
+    Index<Rounded> kept = Index.of(Rounded.class, "it").by("owed", "stage");
+    Index<Rounded> added = Index.of(Rounded.class, "added").by("owed", "stage");
+
+    sim.upgrade(
+        App.named("shop")
+            .object("order", new Rounded(Optional.empty(), Stage.OPEN, 0))
+            .index(kept)
+            .index(added));
+
+    for (Index<Rounded> index : List.of(kept, added)) {
+      assertThat(sim.find(index, 16, Stage.OPEN)).containsExactly("a");
+      assertThat(sim.find(index, 10, Stage.CLOSED)).isEmpty();
+    }
   }
 
   record OldOrder(Optional<Buyer> buyer, Stage stage, long owed) {}

@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The source of a random object type. Its builds can read each other's states, but read them
- * differently.
+ * The source of a random object type. Its builds can read each other's states, but differ in
+ * their initial states, added values and migrations.
  */
 final class IndexedProgram {
   static final String IMPORTS =
@@ -77,8 +77,6 @@ final class IndexedProgram {
       enum Colour { %s }
       record Old(%s) {}
       record Thing(%s) {
-        Thing { %s }
-        %s
         @Exposed record Put(List<Integer> n) implements Event<Thing> {
           public Thing apply(Thing old, Turn<Thing> turn) { return new Thing(%s); }
         }
@@ -93,13 +91,6 @@ final class IndexedProgram {
             join(3, ",", i -> "@JsonProperty(\"c" + i + "\") C" + (i + build) % 3),
             fields,
             fields,
-            join(count, "", i -> "f" + i + " = " + perhapsChanged(i, "f" + i) + ";"),
-            join(
-                count,
-                "",
-                i ->
-                    "public %s f%d() { return %s; }"
-                        .formatted(kinds.get(i).type, i, perhapsChanged(i, "f" + i))),
             join(count, ",", i -> valueOf(i, "n.get(" + i + ")")),
             initial,
             build < 3 ? "" : migration);

@@ -2,6 +2,8 @@ package dev.skald.core.index;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skald.model.wire.Format;
+import java.util.SortedMap;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
@@ -21,9 +23,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes through a shard whenever another build leads it, since nothing tells whether that reads
- * stored values as the last did. It first takes back the entries of every index that has not been
- * kept whole. It then works out each owner's terms, and posts those that differ. Every shard is
+ * Goes through a shard when an index is new, or when another build leads it that may file some
+ * owner otherwise, as the index's seal tells. It first takes back the entries of every index that
+ * has not been kept whole. It then works out each owner's terms, and posts those that differ. Every shard is
  * told which indexes are checked here, before the first of those messages and after the last.
  *
  * <p>An owner whose terms can't be told holds up the indexes that need them, and no others.
@@ -45,6 +47,9 @@ final class Fill {
   private final Function<Address, List<IndexModel>> refresh;
   private final List<Long> declared;
   private FillState state;
+
+  /** Whether the row lacks the seals, which format 5 has no place for. */
+  private boolean sealsUnsaved;
 
   /** The owner that holds up each index. While there is one, the stored cursor stays behind it. */
   private final Map<Long, Address> heldUp = new TreeMap<>();
@@ -83,6 +88,8 @@ final class Fill {
   void tick() {
     if (!declared.isEmpty() && state.history() != history()) {
       begin();
+    } else if (sealsUnsaved && context.rows.writes(Format.V6)) {
+      save(state);
     }
   }
 
@@ -92,8 +99,17 @@ final class Fill {
 
   private void begin() {
     heldUp.clear();
-    cursor = FIRST;
-    save(state.begin(history(), context.catalog.indexStamp(), declared, FIRST));
+    SortedMap<Long, Long> seals = new TreeMap<>();
+    context.catalog.indexes().forEach(index -> seals.put(index.id(), index.seal()));
+    save(state.begin(history(), context.catalog.indexStamp(), seals, FIRST));
+    cursor = state.cursor();
+  }
+
+  /** The next build must check that index, since its code may read some owner otherwise. */
+  void unseal(IndexModel index) {
+    if (state.seals().contains(index.seal())) {
+      save(state.withSeals(state.seals().stream().filter(seal -> seal != index.seal()).toList()));
+    }
   }
 
   /** Withdraws that type's indexes, until all its owners have been gone through again. */
@@ -229,7 +245,8 @@ final class Fill {
     if (next.kept().isEmpty() && next.cursor() == null) {
       context.rows.delete(KEY);
     } else {
-      context.rows.put(KEY, next);
+      sealsUnsaved = !context.rows.writes(Format.V6);
+      context.rows.put(KEY, sealsUnsaved ? next.withSeals(List.of()) : next);
     }
   }
 }

@@ -48,6 +48,7 @@ public final class IndexEngine {
     coverage = new Coverage(context.rows);
     fill = new Fill(context, outbox, postings, sagaKeys, this::refresh);
     postings.doubt = fill::doubt;
+    postings.unseal = fill::unseal;
   }
 
   public void receive(Envelope.IndexEntry entry) {
@@ -142,7 +143,7 @@ public final class IndexEngine {
     try {
       Owners.Reading reading = ownersOf(owner).readTerms(owner);
       if (reading.untold().isEmpty()) {
-        postings.set(owner, reading.terms(), reading.expiresAt());
+        postings.set(owner, reading.filing(), reading.expiresAt());
       } else {
         String reason =
             reading.untold().getFirst()

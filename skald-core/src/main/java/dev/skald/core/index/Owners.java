@@ -1,5 +1,6 @@
 package dev.skald.core.index;
 
+import dev.skald.model.catalog.Filing;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
@@ -17,11 +18,15 @@ public interface Owners {
   /**
    * {@code untold} are the indexes that need an ended saga's input, which this build can't read.
    */
-  record Reading(List<Term> terms, long expiresAt, List<IndexModel> untold) {
-    public static final Reading NOTHING = new Reading(List.of(), NEVER);
+  record Reading(Filing filing, long expiresAt, List<IndexModel> untold) {
+    public static final Reading NOTHING = new Reading(Filing.NONE, NEVER);
 
-    public Reading(List<Term> terms, long expiresAt) {
-      this(terms, expiresAt, List.of());
+    public Reading(Filing filing, long expiresAt) {
+      this(filing, expiresAt, List.of());
+    }
+
+    List<Term> terms() {
+      return filing.terms();
     }
   }
 

@@ -2,6 +2,8 @@ package dev.skald.core.index;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skald.model.catalog.IndexModel;
+import dev.skald.model.catalog.Filing;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
@@ -60,6 +62,9 @@ public final class Postings {
   /** Told the type of an owner that has changed and can't be filed. */
   Consumer<String> doubt = type -> {};
 
+  /** Told of an index in which the application's code has filed an owner. */
+  Consumer<IndexModel> unseal = index -> {};
+
   public Postings(BatchContext context, Outbox outbox) {
     this.context = context;
     this.outbox = outbox;
@@ -69,6 +74,12 @@ public final class Postings {
   /** The owner has just these terms, from this batch until it expires. */
   public void set(Address owner, List<Term> terms, long expiresAt) {
     replace(owner, terms.isEmpty() ? Posted.NONE : new Posted(terms, dueTime(expiresAt), 0));
+  }
+
+  /** The same for an owner that this build has not just written. */
+  public void set(Address owner, Filing filing, long expiresAt) {
+    filing.byCode().forEach(unseal);
+    set(owner, filing.terms(), expiresAt);
   }
 
   /** Whether giving the owner these terms would add an entry at a shard that is too far behind. */

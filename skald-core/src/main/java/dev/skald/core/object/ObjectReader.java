@@ -107,8 +107,7 @@ public final class ObjectReader implements Owners {
       return Owners.Reading.NOTHING;
     }
     return new Owners.Reading(
-        context.user.read(owner, () -> model.termsOf(model.read(object.version, object.state))),
-        NEVER);
+        context.user.read(owner, () -> model.file(object.version, object.state)), NEVER);
   }
 
   @Override

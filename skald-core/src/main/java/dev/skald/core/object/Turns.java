@@ -198,7 +198,7 @@ final class Turns {
               model,
               Failure.checkSize("the object's state", written, Request.MAX_BODY),
               result,
-              model.termsOf(returned, written),
+              model.file(model.version(), written).terms(),
               turn);
         });
   }

@@ -12,11 +12,10 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.SagaModel;
-import dev.skald.model.catalog.Term;
+import dev.skald.model.catalog.Filing;
 import dev.skald.model.deploy.Parts;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -87,7 +86,7 @@ final class IndexedSagas implements Owners {
     if (saga.ended()) {
       keepInput(saga, planOf(saga), store.origin(saga).input());
     }
-    postings.set(saga.address, termsOf(saga), saga.ended() ? context.expiry() : NEVER);
+    postings.set(saga.address, file(saga), saga.ended() ? context.expiry() : NEVER);
   }
 
   /** Gives whether the ended saga's row has changed. */
@@ -114,25 +113,25 @@ final class IndexedSagas implements Owners {
     if (saga == null || saga.purged) {
       return Owners.Reading.NOTHING;
     } else if (!saga.ended()) {
-      return new Owners.Reading(termsOf(saga), NEVER);
+      return new Owners.Reading(file(saga), NEVER);
     }
     Map<Boolean, List<IndexModel>> byInput =
         context.catalog.indexesOf(owner.type()).stream()
             .collect(Collectors.partitioningBy(IndexModel::readsInput));
     List<IndexModel> needInput = requireNonNull(byInput.get(true));
-    List<Term> terms = needInput.isEmpty() ? null : termsFromInput(saga);
-    if (terms != null) {
-      return new Owners.Reading(terms, saga.expiresAt);
+    Filing filing = needInput.isEmpty() ? null : fileByInput(saga);
+    if (filing != null) {
+      return new Owners.Reading(filing, saga.expiresAt);
     }
     var withoutInput = new IndexModel.SagaFields<>("", saga.status.label, "");
     return new Owners.Reading(
-        IndexModel.termsOf(requireNonNull(byInput.get(false)), withoutInput),
+        new Filing(IndexModel.termsOf(requireNonNull(byInput.get(false)), withoutInput), List.of()),
         saga.expiresAt,
         needInput);
   }
 
   /** An ended saga's terms, or null if its input has gone or this build can't read it. */
-  private @Nullable List<Term> termsFromInput(SagaRow saga) throws Failure {
+  private @Nullable Filing fileByInput(SagaRow saga) throws Failure {
     SagaModel plan = readerOf(saga);
     byte[] input = plan == null ? null : repeats.inputOf(saga);
     if (plan == null || input == null || input.length == 0) {
@@ -142,7 +141,7 @@ final class IndexedSagas implements Owners {
       store.saveProgress(saga);
     }
     try {
-      return termsOf(saga, plan, input);
+      return file(saga, plan, input);
     } catch (Failure failure) {
       if (!failure.needsAnotherBuild() || failure.code() == ResultCode.BUSY) {
         throw failure;
@@ -207,28 +206,21 @@ final class IndexedSagas implements Owners {
     return plan;
   }
 
-  private List<Term> termsOf(SagaRow saga) throws Failure {
-    return termsOf(saga, planOf(saga), store.origin(saga).input());
+  private Filing file(SagaRow saga) throws Failure {
+    return file(saga, planOf(saga), store.origin(saga).input());
   }
 
   /** A saga that waits for several signals at once has the terms of each. */
-  private List<Term> termsOf(SagaRow saga, SagaModel plan, byte[] stored) throws Failure {
+  private Filing file(SagaRow saga, SagaModel plan, byte[] stored) throws Failure {
     List<IndexModel> indexes = context.catalog.indexesOf(saga.address.type());
-    List<String> signals = awaited(saga, plan);
-    Object parsed = saga.input;
-    String status = saga.status.label;
+    List<IndexModel.SagaFields<String>> fields =
+        awaited(saga, plan).stream()
+            .map(signal -> new IndexModel.SagaFields<>("", saga.status.label, signal))
+            .toList();
     return context.user.read(
         saga.address,
         new CodeName(saga.address.type(), "input"),
-        () -> {
-          Object input = parsed != null ? parsed : plan.input().knownPartOf(stored);
-          Set<Term> terms = new LinkedHashSet<>();
-          for (String signal : signals) {
-            terms.addAll(
-                IndexModel.termsOf(indexes, new IndexModel.SagaFields<>(input, status, signal)));
-          }
-          return List.copyOf(terms);
-        });
+        () -> plan.file(indexes, stored, fields));
   }
 
   /** The signals that it waits for, or else one empty name. */

@@ -2,6 +2,8 @@ package dev.skald.core.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import java.util.TreeMap;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.model.wire.Input;
@@ -16,7 +18,7 @@ class FillStateTest {
   void anIndexThatWasWholeInFormat4StaysWholeAndIsChecked() {
     // Indexes 7 and 8 are kept, and only 7 is whole.
     Output old = new Output(64).varint(0).varint(2).i64(7).i64(8).varint(1).i64(7).bool(false);
-    List<Long> declared = List.of(7L, 8L, 9L);
+    TreeMap<Long, Long> declared = new TreeMap<>(Map.of(7L, 70L, 8L, 80L, 9L, 90L));
 
     FillState begun = FillState.read(new Input(old.toBytes())).begin(0, 100, declared, FIRST);
     Output row = new Output(64);
@@ -34,6 +36,6 @@ class FillStateTest {
     old.varint(2).i64(7).i64(0).bool(false);
 
     assertThat(FillState.read(new Input(old.toBytes())))
-        .isEqualTo(new FillState(0, 100, List.of(7L), List.of(7L), List.of(), null));
+        .isEqualTo(new FillState(0, 100, List.of(7L), List.of(7L), List.of(), List.of(~7L), null));
   }
 }

@@ -105,19 +105,29 @@ public final class Catalog {
     inFeed = declaredTypes(app.inFeed(), "add to the feed");
     indexes = app.indexes().stream().map(this::addIndex).toList();
     objects.values().forEach(object -> object.indexBy(indexesOf(object.name())));
+    sagas.keySet().forEach(this::indexSagas);
     objects.values().forEach(this::hashAnswers);
     manifest = describe(format);
     digest = manifest.digest();
     indexStamp = stampOf(classPath.forIndexes());
   }
 
+  private void indexSagas(String type) {
+    List<IndexModel> declared = indexesOf(type);
+    List<StoredFields> forms =
+        declared.stream().anyMatch(IndexModel::readsInput)
+            ? plansOf(type).stream().map(plan -> plan.indexBy(declared)).toList()
+            : List.of();
+    declared.forEach(index -> index.sealWith(index.readsInput() ? forms : List.of()));
+  }
+
   /** Configuration may shape the application, and the initial states that fill in added fields. */
   private long stampOf(long classPath) {
     Output out = new Output(64).i64(classPath).i64(digest);
-    for (IndexModel index : indexes) {
-      ObjectModel object = objects.get(index.type());
-      if (object != null) {
-        index.writeFieldsOf(object.read(object.version(), Bytes.EMPTY), out);
+    indexes.forEach(index -> out.i64(index.seal()));
+    for (ObjectModel object : objects.values()) {
+      if (object.isIndexed()) {
+        object.file(object.version(), Bytes.EMPTY).terms().forEach(term -> term.writeTo(out));
       }
     }
     return Bytes.hash(out.array(), 0, out.size());

@@ -48,7 +48,7 @@ final class FieldPath {
       };
 
   final String name;
-  private final List<String> steps;
+  final List<String> steps;
   private final Class<?> type;
 
   /** Throws IllegalArgumentException if {@code root} has no such field. */
@@ -97,7 +97,7 @@ final class FieldPath {
   }
 
   /** Null if it is absent, as it also is from another version's input that has no such field. */
-  @Nullable Object valueIn(Object record) {
+  static @Nullable Object valueIn(@Nullable Object record, List<String> steps) {
     Object at = record;
     for (String step : steps) {
       Method accessor = at == null ? null : ACCESSORS.get(at.getClass()).get(step);
@@ -107,7 +107,7 @@ final class FieldPath {
       try {
         at = accessor.invoke(at);
       } catch (ReflectiveOperationException e) {
-        throw new IllegalStateException("The indexed field " + name + " can't be read", e);
+        throw new IllegalStateException("The indexed field " + step + " can't be read", e);
       }
       at = contentOf(at);
     }

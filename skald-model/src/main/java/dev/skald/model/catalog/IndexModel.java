@@ -1,7 +1,11 @@
 package dev.skald.model.catalog;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
+import java.util.function.Function;
+import java.util.LinkedHashSet;
+import java.util.TreeSet;
+import java.util.Set;
 import dev.skald.api.Index;
 import dev.skald.api.Plan;
 import dev.skald.model.json.Json;
@@ -19,6 +23,9 @@ import tools.jackson.databind.JavaType;
 
 /** One index: which {@link Term} an object or a saga has in it, if any. */
 public final class IndexModel {
+  /** The seal of an index that reads a field through a conversion. */
+  public static final long NO_SEAL = 0;
+
   /** A saga's statuses, as clients see them. */
   public static final List<String> STATUSES =
       List.of("running", "compensating", "completed", "compensated");
@@ -56,6 +63,9 @@ public final class IndexModel {
   private final List<FieldPath> fields;
   private final List<Filter> filters;
   private final long id;
+
+  /** Set once all the indexes of its type are known. */
+  private long seal;
 
   static IndexModel ofObjects(Index<?> index, ObjectModel object) {
     return new IndexModel(index, object.name(), Json.type(object.stateType()), Map.of());
@@ -128,12 +138,31 @@ public final class IndexModel {
     return Bytes.getLong(Sha256.of(out.toBytes()), 0);
   }
 
-  /** Writes all that it sees of a state. */
-  void writeFieldsOf(Object state, Output out) {
-    for (FieldPath field : fields) {
-      out.string(FieldPath.filedAs(requireNonNullElse(field.valueIn(state), "")));
+  /** {@code forms} are those of the state, or of each plan's input. */
+  void sealWith(List<StoredFields> forms) {
+    Set<Long> distinct = new TreeSet<>();
+    for (StoredFields form : forms) {
+      Output out = new Output(128);
+      storedPaths().forEach(path -> form.writeForm(path, out));
+      distinct.add(Bytes.getLong(Sha256.of(out.toBytes()), 0));
     }
-    filters.forEach(filter -> out.bool(filter.passes(filter.field.valueIn(state))));
+    Output all = new Output(64).i64(id);
+    distinct.forEach(all::i64);
+    boolean byCode = forms.stream().anyMatch(form -> storedPaths().anyMatch(form::needsCode));
+    seal = byCode ? NO_SEAL : Bytes.getLong(Sha256.of(all.toBytes()), 0);
+  }
+
+  /**
+   * A hash of its definition and of how its fields are stored, or {@link #NO_SEAL}. Builds that
+   * have the same seal file alike whatever they can read without the application's code.
+   */
+  public long seal() {
+    return seal;
+  }
+
+  /** The paths that lead into a state or an input. */
+  Stream<FieldPath> storedPaths() {
+    return paths().filter(path -> !findsSagas() || path.startsWith("input"));
   }
 
   /** Whether it finds sagas, and looks at their inputs. */
@@ -171,27 +200,45 @@ public final class IndexModel {
     return declared.fields();
   }
 
-  /** The terms of a state, or of {@link SagaFields}. It runs the application's accessors. */
-  public static List<Term> termsOf(List<IndexModel> indexes, Object record) {
-    List<Term> terms = new ArrayList<>(indexes.size());
+  /** A saga has the terms of each of its {@code sagaFields}. An object gives any one value there. */
+  static Filing file(
+      List<IndexModel> indexes, StoredFields.@Nullable Reader stored, List<?> sagaFields) {
+    Set<Term> terms = new LinkedHashSet<>();
+    List<IndexModel> byCode = new ArrayList<>();
     for (IndexModel index : indexes) {
-      Term term = index.termOf(record);
-      if (term != null) {
-        terms.add(term);
+      int before = stored == null ? 0 : stored.readsByCode;
+      for (Object saga : sagaFields) {
+        Term term =
+            index.termOf(
+                path ->
+                    index.findsSagas() && !path.startsWith("input")
+                        ? FieldPath.valueIn(saga, path.steps)
+                        : requireNonNull(stored).valueOf(path));
+        if (term != null) {
+          terms.add(term);
+        }
+      }
+      if (stored != null && stored.readsByCode > before) {
+        byCode.add(index);
       }
     }
-    return terms;
+    return new Filing(List.copyOf(terms), byCode);
   }
 
-  private @Nullable Term termOf(Object record) {
+  /** The terms of a saga in indexes that do not read its input. */
+  public static List<Term> termsOf(List<IndexModel> indexes, SagaFields<?> saga) {
+    return file(indexes, null, List.of(saga)).terms();
+  }
+
+  private @Nullable Term termOf(Function<FieldPath, @Nullable Object> valueOf) {
     for (Filter filter : filters) {
-      if (!filter.passes(filter.field.valueIn(record))) {
+      if (!filter.passes(valueOf.apply(filter.field))) {
         return null;
       }
     }
     List<String> values = new ArrayList<>(fields.size());
     for (FieldPath field : fields) {
-      Object value = field.valueIn(record);
+      Object value = valueOf.apply(field);
       if (value == null) {
         return null;
       }

@@ -9,7 +9,6 @@ import dev.skald.model.json.Codec;
 import dev.skald.model.value.Immutability;
 import dev.skald.model.value.Leftovers;
 import dev.skald.model.value.Stored;
-import dev.skald.model.value.StoredType;
 import dev.skald.model.value.UnstorableException;
 import dev.skald.model.wire.Output;
 import java.time.Duration;
@@ -26,14 +25,12 @@ public final class ObjectModel {
   private final Codec<Object> codec;
   private final byte[] initial;
 
-  /** Whether a part of the state is stored by a conversion, which may keep less than all of it. */
-  private final boolean converts;
-
   /** The initial state as it reads back, if turns can share that. */
   private final @Nullable Object sharedInitial;
 
   private final Map<String, Handler> handlers = new LinkedHashMap<>();
-  private @Nullable List<IndexModel> indexes;
+  private List<IndexModel> indexes = List.of();
+  private @Nullable StoredFields indexed;
 
   private final Map<String, Keyed<?>> collections = new TreeMap<>();
 
@@ -55,9 +52,6 @@ public final class ObjectModel {
       throw new IllegalArgumentException(
           "The initial state of " + type.name() + ": " + bad.getMessage(), bad);
     }
-    converts =
-        codec.stored().model().descendants().stream()
-            .anyMatch(StoredType.Converted.class::isInstance);
     for (Class<?> message : Declarations.nested(stateType(), Message.class)) {
       Handler handler = Handler.of(type.name(), stateType(), message, codecs);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
@@ -137,20 +131,23 @@ public final class ObjectModel {
   }
 
   void indexBy(List<IndexModel> declared) {
-    indexes = declared.isEmpty() ? null : declared;
+    if (!declared.isEmpty()) {
+      List<FieldPath> paths = declared.stream().flatMap(IndexModel::storedPaths).toList();
+      StoredFields fields = new StoredFields(codec.stored(), initial, paths, 0);
+      declared.forEach(index -> index.sealWith(List.of(fields)));
+      indexes = declared;
+      indexed = fields;
+    }
   }
 
   public boolean isIndexed() {
-    return indexes != null;
+    return indexed != null;
   }
 
-  /** What its indexes file that state under. */
-  public List<Term> termsOf(Object state) {
-    return indexes == null ? List.of() : IndexModel.termsOf(indexes, state);
-  }
-
-  /** The same for a state that has just been {@code written}, as that will read. */
-  public List<Term> termsOf(Object state, byte[] written) {
-    return termsOf(isIndexed() && converts ? read(version(), written) : state);
+  /** What its indexes file a stored state under. */
+  public Filing file(int version, byte[] stored) {
+    return indexed == null
+        ? Filing.NONE
+        : IndexModel.file(indexes, indexed.read(stored, () -> read(version, stored)), List.of(""));
   }
 }

@@ -37,6 +37,7 @@ public final class SagaModel {
     }
   }
 
+  private @Nullable StoredFields indexed;
   private final Saga<Object, Object> saga;
   private final Codec<Object> input;
   private final List<Codec<Object>> signals = new ArrayList<>();
@@ -276,5 +277,21 @@ public final class SagaModel {
           "The signal " + signal + " must be a " + type.getSimpleName());
     }
     return signalCodec(step);
+  }
+
+  /** Gives how its input's indexed fields are stored. */
+  StoredFields indexBy(List<IndexModel> declared) {
+    List<FieldPath> paths = declared.stream().flatMap(IndexModel::storedPaths).toList();
+    indexed = new StoredFields(input().stored(), Bytes.EMPTY, paths, 1);
+    return indexed;
+  }
+
+  /** What those indexes file a saga under, which has the terms of each of its {@code fields}. */
+  public Filing file(
+      List<IndexModel> indexes, byte[] stored, List<IndexModel.SagaFields<String>> fields) {
+    return IndexModel.file(
+        indexes,
+        indexed == null ? null : indexed.read(stored, () -> input().knownPartOf(stored)),
+        fields);
   }
 }
