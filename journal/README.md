@@ -53,6 +53,7 @@ Read these first. Every other entry follows, by subject.
 | [Signed webhooks](webhooks.md) | A fresh signature does not make a fresh event, and 200 for a late one loses a payment. |
 | [Deploys](deploys.md) | "This build can't do it" must never be read as "the application said no". |
 | [Indexes](indexes.md) | An index is data, so any change to it is seen. Entries and the word that they are complete share a channel. |
+| [Lists for support staff](ordered-indexes.md) | Terms come from stored bytes, so most deploys keep an index. Order and totals reuse its entries. |
 | [No gap is passed over](no-gap-is-passed-over.md) | An index, a client and a scan each had one exception that let them go on without something. |
 | [Finding things](finding-things.md) | Scans make searches slow, but cost a checkout no index rows. |
 | [States, outcomes and collections for other stores](states-in-the-feed.md) | Dropping one key erases a state from every block that shares it. |

@@ -1,3 +1,4 @@
+import dev.skald.api.Index;
 import dev.skald.api.Refusal;
 import dev.skald.client.*;
 import io.opentelemetry.api.trace.*;
@@ -95,6 +96,15 @@ public class Driver {
           skald.find(Notes.BY_CENTS, List.of(append(step).number()), IndexPage.FIRST, 100).found().entrySet().stream()
               .map(each -> each.getKey() + "=" + each.getValue().cents())
               .toList();
+      case "richest" -> {
+        long least = append(step).number();
+        Index.Range range = Index.Range.ALL.from(least).to(least + 2).reversed();
+        yield List.copyOf(skald.find(Notes.RICHEST, List.of(), range, IndexPage.FIRST, 100).found().keySet());
+      }
+      case "totals" -> {
+        Index.Totals totals = skald.totals(Notes.RICHEST, List.of());
+        yield List.of(Long.toString(totals.count()), totals.sum().toString());
+      }
       case "findSagas" ->
           skald.findSagas(Notes.BY_NOTEBOOK, List.of(key), IndexPage.FIRST, 100).found().entrySet().stream()
               .map(each -> each.getKey() + "=" + phase(each.getValue()))

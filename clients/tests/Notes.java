@@ -132,6 +132,8 @@ public class Notes {
   }
 
   public static final Index<Purse> BY_CENTS = Index.of(Purse.class, "byCents").by("cents");
+  public static final Index<Purse> RICHEST =
+      Index.of(Purse.class, "richest").orderBy("cents").summing("cents");
   public static final Index<Void> BY_NOTEBOOK = Index.of(FILING, "byNotebook").by("input.notebook");
 
   public static final App APP =
@@ -144,6 +146,7 @@ public class Notes {
           .addToFeed("purse")
           .addToFeed("filing")
           .index(BY_CENTS)
+          .index(RICHEST)
           .index(BY_NOTEBOOK);
 
   public static void main(String[] args) {

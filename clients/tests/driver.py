@@ -10,7 +10,7 @@ from typing import Any
 
 from notes import NotesKinds, filing, notebook, purse
 from opentelemetry import trace
-from skald_client import Call, Client, Refusal, SkaldError, UnreadableAnswer
+from skald_client import Call, Client, Range, Refusal, SkaldError, UnreadableAnswer
 
 ODDITIES = {
     "text": None,
@@ -83,6 +83,11 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
             return True
         case "find":
             return [f"{name}={each['cents']}" for name, each in skald.find(purse, "byCents", number).found.items()]
+        case "richest":
+            return list(skald.find(purse, "richest", within=Range(number, number + 2, reverse=True)).found)
+        case "totals":
+            totals = skald.totals(purse, "richest")
+            return [str(totals.count), str(totals.sum)]
         case "findSagas":
             return [f"{name}={each.status}" for name, each in skald.find_sagas(filing, "byNotebook", key).found.items()]
         case "changes":

@@ -119,6 +119,14 @@ async function perform(step: Step): Promise<unknown> {
       return true;
     case "find":
       return [...(await skald.find(purse, "byCents", [number])).found].map(([name, { cents }]) => `${name}=${cents}`);
+    case "richest": {
+      const range = { from: number, to: BigInt(number) + 2n, reverse: true };
+      return [...(await skald.find(purse, "richest", [], "", 100, range)).found.keys()];
+    }
+    case "totals": {
+      const { count, sum } = await skald.totals(purse, "richest", []);
+      return [String(count), String(sum)];
+    }
     case "findSagas":
       return [...(await skald.findSagas(filing, "byNotebook", [key])).found].map(([id, it]) => `${id}=${it.status}`);
     case "changes": {

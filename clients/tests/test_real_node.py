@@ -76,6 +76,22 @@ def test_a_watch_waits_for_a_change_and_tells_of_those_that_it_missed(client, no
             status, _, version = client.do("watchSaga", key, after=version, wait=30)
 
 
+def test_an_ordered_index_gives_a_range_in_reverse_and_its_totals(client, node, key):
+    client.connect(node.urls, node.admin_token)
+    least = LARGE + 10
+    for i in range(4):
+        client.do("fill", f"{key} {i}", number=str(least - 1 + i))
+
+    def own():
+        return [name for name in client.do("richest", key, number=str(least)) if name.startswith(key)]
+
+    def totals():
+        return [int(each) for each in client.do("totals", key)]
+
+    until(lambda: own() == [f"{key} 2", f"{key} 1"])
+    until(lambda: totals()[0] >= 4 and totals()[1] >= 4 * least)
+
+
 def test_feeds_begin_at_a_past_time(client, node, key):
     client.connect(node.urls, node.admin_token)
     client.do("fill", key + " before", number="1")

@@ -73,9 +73,23 @@ export interface JournalPage {
 
 export type IndexValue = string | number | bigint | boolean;
 
+/** A part of an ordered index, from `from` up to but not including `to`. Give each page the same range. */
+export interface IndexRange {
+  from?: string | number | bigint | Date;
+  to?: string | number | bigint | Date;
+  /** Gives the greatest first. */
+  reverse?: boolean;
+}
+
+/** How many an index has under some values, and the sum of their field, or 0 if it sums none. */
+export interface IndexTotals {
+  count: number;
+  sum: bigint;
+}
+
 /** Some of what an index has under the values that were asked for. It may be short or empty before the end. */
 export interface IndexPage<T> {
-  /** Each object's state by its key, or each saga's status by its id, in order of those. */
+  /** Each object's state by its key, or each saga's status by its id, in the index's order. */
   found: Map<string, T>;
   /** The next page's cursor, or null at the end. */
   next: string | null;
@@ -129,8 +143,9 @@ export class Client {
     values: readonly IndexValue[],
     cursor = "",
     limit = 100,
+    range: IndexRange = {},
   ): Promise<IndexPage<S>> {
-    const page = await this.#get(lookUpPath(type.$object, index, values, cursor, limit), "objects");
+    const page = await this.#get(lookUpPath(type.$object, index, values, cursor, limit, range), "objects");
     const found = new Map<string, S>();
     for (const { key, state, typeHash = "", error } of page.objects as Record<string, unknown>[]) {
       if (typeof error === "string") throw new SkaldError(error, 500, false);
@@ -146,10 +161,23 @@ export class Client {
     values: readonly IndexValue[],
     cursor = "",
     limit = 100,
+    range: IndexRange = {},
   ): Promise<IndexPage<SagaStatus>> {
-    const page = await this.#get(lookUpPath(saga.$saga, index, values, cursor, limit), "sagas");
+    const page = await this.#get(lookUpPath(saga.$saga, index, values, cursor, limit, range), "sagas");
     const rows = read(page.sagas, "any") as (SagaStatus & { id: string })[];
     return { found: new Map(rows.map((row) => [row.id, row])), next: page.next as string | null };
+  }
+
+  /** The count and the sum that an index keeps under those values. */
+  async totals(
+    type: ObjectType<unknown> | Saga<never>,
+    index: string,
+    values: readonly IndexValue[],
+  ): Promise<IndexTotals> {
+    const path = pathOf("indexes", "$saga" in type ? type.$saga : type.$object, index);
+    const query = new URLSearchParams(values.map((value) => ["value", String(value)]));
+    const { count, sum = 0 } = await this.#get(`${path}/totals?${query.toString()}`, "count");
+    return { count: Number(stringify(count)), sum: BigInt(stringify(sum)) };
   }
 
   /** A cursor for each shard, at that time or the present. It fails with 410 if later entries may have expired. */
@@ -298,8 +326,19 @@ export function resultOf<R>({ $shape, $hash }: Saga<never, R>, status: SagaStatu
   return typed(parse(stringify(status.result)), hash, { $shape, $hash: $hash ?? hash }) as R;
 }
 
-function lookUpPath(type: string, index: string, values: readonly IndexValue[], cursor: string, limit: number): string {
+function lookUpPath(
+  type: string,
+  index: string,
+  values: readonly IndexValue[],
+  cursor: string,
+  limit: number,
+  range: IndexRange,
+): string {
   const query = new URLSearchParams({ state: "true", cursor, limit: String(limit) });
+  for (const name of ["from", "to", "reverse"] as const) {
+    const given = range[name];
+    if (given !== undefined) query.set(name, given instanceof Date ? given.toISOString() : String(given));
+  }
   for (const value of values) query.append("value", String(value));
   return `${pathOf("indexes", type, index)}?${query.toString()}`;
 }

@@ -1,6 +1,8 @@
 export {
   Client,
   type IndexPage,
+  type IndexRange,
+  type IndexTotals,
   type IndexValue,
   type JournalEntry,
   type JournalPage,

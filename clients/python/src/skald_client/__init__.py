@@ -4,6 +4,7 @@ from ._call import Call, Handler
 from ._client import Client
 from ._errors import Refusal, SkaldError, UnreadableAnswer
 from ._feed import Change, Ended, FeedPage
+from ._lookup import Range, Totals
 from ._operations import ObjectType, Saga, Signal, SignalValue, Start
 from ._records import IndexPage, JournalEntry, JournalPage, SagaStatus
 from ._watch import Watched
@@ -19,6 +20,7 @@ __all__ = [
     "JournalEntry",
     "JournalPage",
     "ObjectType",
+    "Range",
     "Refusal",
     "Saga",
     "SagaStatus",
@@ -26,6 +28,7 @@ __all__ = [
     "SignalValue",
     "SkaldError",
     "Start",
+    "Totals",
     "UnreadableAnswer",
     "Watched",
 ]

@@ -15,7 +15,7 @@ from ._doubts import Doubts
 from ._errors import Refusal, SkaldError, UnreadableAnswer
 from ._feed import Change, Ended, FeedPage, page_path, start_path
 from ._json import decode_or_none
-from ._lookup import FoundObjects, FoundSagas, Value, lookup_path
+from ._lookup import WHOLE, FoundObjects, FoundSagas, Range, Totals, Value, lookup_path, totals_path
 from ._operations import ObjectType, Out, Saga, SignalValue, Start, read, typed
 from ._records import IndexPage, JournalPage, SagaStatus
 from ._request import Request, current_trace, path_of
@@ -92,10 +92,16 @@ class Client:
         return self._get(f"{path}/journal?" + urlencode({"cursor": cursor, "limit": limit}), JournalPage)
 
     def find(
-        self, object_type: ObjectType[Out], index: str, *values: Value, cursor: str = "", limit: int = 100
+        self,
+        object_type: ObjectType[Out],
+        index: str,
+        *values: Value,
+        cursor: str = "",
+        limit: int = 100,
+        within: Range = WHOLE,
     ) -> IndexPage[Out]:
         """A page of the objects that an index has under those values. It fails with 409 while that is being filled."""
-        page = self._get(lookup_path(object_type._name, index, values, cursor, limit), FoundObjects)
+        page = self._get(lookup_path(object_type._name, index, values, cursor, limit, within), FoundObjects)
         found: dict[str, Out] = {}
         for row in page.objects:
             if row.error is not None:
@@ -104,11 +110,15 @@ class Client:
         return IndexPage(found, page.next)
 
     def find_sagas(
-        self, saga: Saga[Any, Any], index: str, *values: Value, cursor: str = "", limit: int = 100
+        self, saga: Saga[Any, Any], index: str, *values: Value, cursor: str = "", limit: int = 100, within: Range = WHOLE
     ) -> IndexPage[SagaStatus]:
         """As `find`, for an index of sagas."""
-        page = self._get(lookup_path(saga._name, index, values, cursor, limit), FoundSagas)
+        page = self._get(lookup_path(saga._name, index, values, cursor, limit, within), FoundSagas)
         return IndexPage({row.id: row for row in page.sagas}, page.next)
+
+    def totals(self, owner: ObjectType[Any] | Saga[Any, Any], index: str, *values: Value) -> Totals:
+        """The count and the sum that an index keeps under those values."""
+        return self._get(totals_path(owner._name, index, values), Totals)
 
     def feed_cursors(self, owner: ObjectType[Any] | Saga[Any, Any], since: datetime | None = None) -> list[str]:
         """A cursor for each shard, at that time or the present. It fails with 410 if later entries may have expired."""

@@ -11,6 +11,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Turn;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.index.Lookup;
+import dev.skald.core.index.Totals;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -30,6 +31,7 @@ import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Reshaper;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -245,6 +247,67 @@ class IndexFaultsTest {
     finish();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void totalsAndOrderEndRightThroughDeploysSplitsAndALoss(long seed) {
+    App ranked =
+        PLAIN.index(Index.of(Card.class, "it").by("colour").orderBy("size").summing("size"));
+    start(ranked, 3, seed);
+    Network.Trap behind =
+        cluster
+            .network()
+            .trap(
+                frame ->
+                    frame.to() == 1
+                        && frame.kind() == Frames.Kind.REPLICATION
+                        && frame.target() == 0);
+    paint(CARDS);
+    assertThat(cluster.time().runUntil(client::idle, 120_000)).isTrue();
+    cluster.time().runFor(2000);
+    cluster.node(1).crash();
+    behind.open();
+    giveUpTheFirstNode();
+    assertRanked(ranked);
+
+    Nemesis nemesis = new Nemesis(cluster, EnumSet.of(Fault.BAD_NETWORK, Fault.SPLIT), 700);
+    nemesis.start();
+    for (int round = 0; round < 6; round++) {
+      restart(cluster.node(random.nextInt(3)), random.nextBoolean() ? ranked : BY_COLOUR);
+      paint(20);
+      cluster.time().runFor(random.nextInt(100, 1500));
+    }
+    nemesis.heal();
+    deploy(ranked);
+    assertRanked(ranked);
+    deploy(PLAIN);
+    assertNoIndexIsLeft();
+  }
+
+  private void assertRanked(App app) {
+    Catalog catalog = new Catalog(app);
+    List<String> keys = cardsOf(1);
+    List<Card> cards = client.states("card", keys, Card.class);
+    List<String> bySize =
+        keys.stream()
+            .sorted(Comparator.comparing(key -> cards.get(keys.indexOf(key)).size()))
+            .toList();
+    Lookup.Question largest =
+        new Lookup.Question(
+            "card", "it", List.of("1"), false, "", 1000, Index.Range.ALL.reversed());
+    assertThat(keysIn(lookUp(catalog, largest))).isNotEmpty().isEqualTo(bySize.reversed());
+    List<Response> totals = new ArrayList<>();
+    Totals.run(
+        catalog,
+        "card",
+        "it",
+        List.of("1"),
+        (requests, done) -> done.accept(client.ask(requests)),
+        totals::add);
+    assertThat(new String(totals.getFirst().body(), UTF_8))
+        .isEqualTo(
+            "{\"count\":%d,\"sum\":%d}", keys.size(), cards.stream().mapToInt(Card::size).sum());
+  }
+
   private void assumeTheFirstNodeLost() {
     cluster.node(0).losePower();
     cluster.node(2).losePower();
@@ -270,7 +333,7 @@ class IndexFaultsTest {
   }
 
   private void assertNoIndexIsLeft() {
-    for (Table table : EnumSet.range(Table.INDEX_ENTRY, Table.INDEX_COVERAGE)) {
+    for (Table table : EnumSet.range(Table.INDEX_ENTRY, Table.INDEX_TOTAL)) {
       assertThat(FinalState.count(cluster, table)).as(table.name()).isZero();
     }
   }

@@ -16,6 +16,7 @@ import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.ReadableTypes;
+import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -126,25 +127,39 @@ public final class AsyncClient {
 
   public <S extends Record> CompletableFuture<IndexPage<S>> find(
       Index<S> index, List<?> values, String cursor, int limit) {
-    return find(index, values, cursor, limit, readerOf(index.stateType()));
+    return find(index, values, Index.Range.ALL, cursor, limit);
+  }
+
+  public <S extends Record> CompletableFuture<IndexPage<S>> find(
+      Index<S> index, List<?> values, Index.Range range, String cursor, int limit) {
+    return find(lookUp(index, values, range).page(cursor, limit), readerOf(index.stateType()));
   }
 
   public CompletableFuture<IndexPage<JsonNode>> findJson(
       Index<? extends Record> index, List<?> values, String cursor, int limit) {
-    return find(index, values, cursor, limit, AsyncClient::stateIn);
+    return findJson(index, values, Index.Range.ALL, cursor, limit);
   }
 
-  private <S> CompletableFuture<IndexPage<S>> find(
-      Index<?> index, List<?> values, String cursor, int limit, Function<JsonNode, S> state) {
+  public CompletableFuture<IndexPage<JsonNode>> findJson(
+      Index<? extends Record> index, List<?> values, Index.Range range, String cursor, int limit) {
+    return find(lookUp(index, values, range).page(cursor, limit), AsyncClient::stateIn);
+  }
+
+  private <S> CompletableFuture<IndexPage<S>> find(HttpCall call, Function<JsonNode, S> state) {
     return requests
-        .send(lookUp(index, values).query("state", "true").page(cursor, limit))
+        .send(call.query("state", "true"))
         .thenApply(page -> IndexPage.read(field(page, "objects"), page.path("next"), "key", state));
   }
 
   public CompletableFuture<IndexPage<SagaStatus>> findSagas(
       Index<Void> index, List<?> values, String cursor, int limit) {
+    return findSagas(index, values, Index.Range.ALL, cursor, limit);
+  }
+
+  public CompletableFuture<IndexPage<SagaStatus>> findSagas(
+      Index<Void> index, List<?> values, Index.Range range, String cursor, int limit) {
     return requests
-        .send(lookUp(index, values).page(cursor, limit))
+        .send(lookUp(index, values, range).page(cursor, limit))
         .thenApply(
             page ->
                 IndexPage.read(
@@ -152,6 +167,16 @@ public final class AsyncClient {
                     page.path("next"),
                     "id",
                     row -> SagaStatus.read(row, false, types)));
+  }
+
+  public CompletableFuture<Index.Totals> totals(Index<?> index, List<?> values) {
+    return requests
+        .send(toAnyNode(HttpCall.totals(catalog.typeOf(index), index.name(), textsOf(values))))
+        .thenApply(
+            totals ->
+                new Index.Totals(
+                    field(totals, "count").asLong(),
+                    totals.path("sum").asBigInteger(BigInteger.ZERO)));
   }
 
   public CompletableFuture<List<String>> feedCursors(Class<?> type) {
@@ -325,10 +350,15 @@ public final class AsyncClient {
     return field(answer, "state");
   }
 
-  private HttpCall lookUp(Index<?> index, List<?> values) {
-    HttpCall call =
-        HttpCall.lookUp(
-            catalog.typeOf(index), index.name(), values.stream().map(IndexModel::textOf).toList());
+  private HttpCall lookUp(Index<?> index, List<?> values, Index.Range range) {
+    return toAnyNode(HttpCall.lookUp(catalog.typeOf(index), index.name(), textsOf(values), range));
+  }
+
+  private static List<String> textsOf(List<?> values) {
+    return values.stream().map(IndexModel::textOf).toList();
+  }
+
+  private static HttpCall toAnyNode(HttpCall call) {
     return call.near("", call.path()); // Any node will do, and they should share the work.
   }
 

@@ -2,6 +2,7 @@ package dev.skald.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.api.Index;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.TraceContext;
 import java.net.URLEncoder;
@@ -45,8 +46,20 @@ public record HttpCall(
   }
 
   /** A request for what an index has under those values. */
-  public static HttpCall lookUp(String type, String index, List<String> values) {
-    HttpCall call = of("GET", "v1", "indexes", type, index);
+  public static HttpCall lookUp(String type, String index, List<String> values, Index.Range range) {
+    HttpCall call = withValues(of("GET", "v1", "indexes", type, index), values);
+    call = range.from().isEmpty() ? call : call.query("from", range.from());
+    call = range.to().isEmpty() ? call : call.query("to", range.to());
+    return range.reverse() ? call.query("reverse", "true") : call;
+  }
+
+  /** Asks for an index's count and sum under those values. */
+  public static HttpCall totals(String type, String index, List<String> values) {
+    return withValues(of("GET", "v1", "indexes", type, index, "totals"), values);
+  }
+
+  private static HttpCall withValues(HttpCall bare, List<String> values) {
+    HttpCall call = bare;
     for (String value : values) {
       if (value.isEmpty()) {
         throw new IllegalArgumentException("A value to look up can't be empty");

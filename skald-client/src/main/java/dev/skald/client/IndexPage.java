@@ -11,7 +11,8 @@ import tools.jackson.databind.JsonNode;
  * Some of what an index has under the values that were asked for. It may be short or empty before
  * the end.
  *
- * @param found each object's state by its key, or each saga's status by its id, in order of those
+ * @param found each object's state by its key, or each saga's status by its id, in the index's
+ *     order
  * @param next the cursor of the next page, unless this is the last
  */
 public record IndexPage<T>(SequencedMap<String, T> found, Optional<String> next) {

@@ -135,6 +135,29 @@ public final class SkaldClient implements AutoCloseable {
     return read(() -> async.findSagas(index, values, cursor, limit));
   }
 
+  /** As {@link #find}, for a part of an ordered index. Give each page the same range. */
+  public <S extends Record> IndexPage<S> find(
+      Index<S> index, List<?> values, Index.Range range, String cursor, int limit) {
+    return read(() -> async.find(index, values, range, cursor, limit));
+  }
+
+  /** As {@link #findJson}, for a part of an ordered index. */
+  public IndexPage<JsonNode> findJson(
+      Index<? extends Record> index, List<?> values, Index.Range range, String cursor, int limit) {
+    return read(() -> async.findJson(index, values, range, cursor, limit));
+  }
+
+  /** As {@link #findSagas}, for a part of an ordered index. */
+  public IndexPage<SagaStatus> findSagas(
+      Index<Void> index, List<?> values, Index.Range range, String cursor, int limit) {
+    return read(() -> async.findSagas(index, values, range, cursor, limit));
+  }
+
+  /** The count and the sum that an index keeps under those values. */
+  public Index.Totals totals(Index<?> index, List<?> values) {
+    return read(() -> async.totals(index, values));
+  }
+
   /** A cursor for each shard, at the present end of the feed of that type's {@link #changes}. */
   public List<String> feedCursors(Class<?> type) {
     return read(() -> async.feedCursors(type));

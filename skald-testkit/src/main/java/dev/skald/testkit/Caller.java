@@ -3,6 +3,7 @@ package dev.skald.testkit;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.index.Lookup;
+import dev.skald.core.index.Totals;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -16,6 +17,8 @@ import dev.skald.testkit.cluster.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
@@ -65,21 +68,27 @@ final class Caller {
 
   /** A page of a look-up, once its index has been filled. */
   JsonNode lookUp(Catalog catalog, Lookup.Question question) {
+    return onceFilled(
+        question.index(), (shards, done) -> Lookup.run(catalog, question, shards, done));
+  }
+
+  JsonNode totals(Catalog catalog, String type, String index, List<String> values) {
+    return onceFilled(
+        index, (shards, done) -> Totals.run(catalog, type, index, values, shards, done));
+  }
+
+  private JsonNode onceFilled(String index, BiConsumer<Lookup.Shards, Consumer<Response>> run) {
     long start = cluster.time().micros();
     while (true) {
       List<Response> answer = new ArrayList<>();
-      Lookup.run(
-          catalog,
-          question,
-          (requests, done) -> done.accept(requests.stream().map(this::ask).toList()),
-          answer::add);
+      run.accept(
+          (requests, done) -> done.accept(requests.stream().map(this::ask).toList()), answer::add);
       Response page = answer.getFirst();
       if (page.status() == 200) {
         return requireNonNull(AnswerJson.tree(page.body()));
       } else if (page.status() != 409 || cluster.time().micros() - start > PATIENCE_MICROS) {
         throw new AssertionError(
-            "The look-up in %s was answered %d: %s"
-                .formatted(question.index(), page.status(), detail(page)));
+            "The look-up in %s was answered %d: %s".formatted(index, page.status(), detail(page)));
       }
       cluster.time().runFor(random.nextInt(20, 200));
     }

@@ -33,6 +33,7 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -319,18 +320,37 @@ public final class Sim {
    * the index is filled and no message is on its way.
    */
   public List<String> find(Index<?> index, Object... values) {
+    return find(index, Index.Range.ALL, values);
+  }
+
+  /** The count and the sum under those values, once the index has caught up. */
+  public Index.Totals totals(Index<?> index, Object... values) {
     Catalog catalog = builds.getFirst().catalog();
-    List<String> texts = Stream.of(values).map(IndexModel::textOf).toList();
+    JsonNode totals = caller.totals(catalog, catalog.typeOf(index), index.name(), caughtUp(values));
+    return new Index.Totals(
+        totals.path("count").asLong(), totals.path("sum").asBigInteger(BigInteger.ZERO));
+  }
+
+  /** Waits for indexes' entries to arrive, and gives the values as a look-up takes them. */
+  private List<String> caughtUp(Object[] values) {
     if (!pace.deliver(PATIENCE)) {
       throw stuck("messages to arrive");
     }
+    return Stream.of(values).map(IndexModel::textOf).toList();
+  }
+
+  /** As {@link #find(Index, Object...)}, for a part of an ordered index. */
+  public List<String> find(Index<?> index, Index.Range range, Object... values) {
+    Catalog catalog = builds.getFirst().catalog();
+    List<String> texts = caughtUp(values);
     List<String> keys = new ArrayList<>();
     String cursor = "";
     do {
       JsonNode page =
           caller.lookUp(
               catalog,
-              new Lookup.Question(catalog.typeOf(index), index.name(), texts, false, cursor, 1000));
+              new Lookup.Question(
+                  catalog.typeOf(index), index.name(), texts, false, cursor, 1000, range));
       page.path("objects").forEach(row -> keys.add(row.path("key").asString()));
       page.path("sagas").forEach(row -> keys.add(row.path("id").asString()));
       cursor = page.path("next").stringValue("");

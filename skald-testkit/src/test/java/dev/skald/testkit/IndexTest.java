@@ -3,7 +3,6 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
@@ -16,6 +15,7 @@ import dev.skald.api.Turn;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.testkit.cluster.Hang;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;

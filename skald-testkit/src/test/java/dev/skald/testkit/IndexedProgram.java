@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The source of a random object type. Its builds can read each other's states, but differ in
- * their initial states, added values and migrations.
+ * The source of a random object type. Its builds can read each other's states, but differ in their
+ * initial states, added values and migrations.
  */
 final class IndexedProgram {
   static final String IMPORTS =

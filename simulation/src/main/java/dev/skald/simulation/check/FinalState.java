@@ -57,6 +57,7 @@ public final class FinalState {
           Table.WEBHOOK_EVENT,
           Table.RESTORES,
           Table.INDEX_ENTRY,
+          Table.INDEX_TOTAL,
           Table.INDEX_POSTED,
           Table.INDEX_TIMER,
           Table.INDEX_FILL,
@@ -232,7 +233,8 @@ public final class FinalState {
   /** Whether a split has left it in the wrong half for good. */
   private static boolean isStray(ShardSpec shard, byte[] key, byte[] value) {
     return switch (tableOf(key)) {
-      case OBJECT, COLLECTION, INDEX_ENTRY, INDEX_POSTED -> !shard.holds(Bytes.getInt(key, 1));
+      case OBJECT, COLLECTION, INDEX_ENTRY, INDEX_TOTAL, INDEX_POSTED ->
+          !shard.holds(Bytes.getInt(key, 1));
       case CLIENT_KEY, SAGA ->
           !shard.holds(Bytes.getInt(key, 1)) && Bytes.getLong(value, 0) == Long.MAX_VALUE;
       case DIRECTORY, BUILDS -> shard.id() != 0;

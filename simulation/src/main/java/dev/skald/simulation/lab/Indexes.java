@@ -2,6 +2,7 @@ package dev.skald.simulation.lab;
 
 import dev.skald.api.App;
 import dev.skald.api.Index;
+import dev.skald.api.Plan;
 import dev.skald.api.Saga;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.tidewell.Checkout;
@@ -15,7 +16,12 @@ import tools.jackson.databind.JsonNode;
 public final class Indexes {
   /** Some values to look up, and which rows of a scan the index should have under them. */
   public record Probe(
-      String type, Index<?> index, List<String> values, Predicate<JsonNode> wanted) {}
+      String type, Index<?> index, List<String> values, Predicate<JsonNode> wanted) {
+    /** A row's number in a field of the index, or 0 if the name is empty. */
+    public static long numberIn(JsonNode row, String field) {
+      return (row.has("id") ? row : row.path("state")).path(field).asLong(0);
+    }
+  }
 
   /** Between them, they ask for every term that these indexes can have. */
   public static final List<Probe> PROBES = probes();
@@ -37,6 +43,12 @@ public final class Indexes {
         new Probe("order", shipped, List.of(), row -> row.path("state").hasNonNull("shipment")));
     addCounts(probes, "shelf", Shelf.class, "changes");
     addCounts(probes, "account", Account.class, "lines");
+    Index<Account> busiest = Index.of(Account.class, "busiest").orderBy("lines").summing("lines");
+    probes.add(new Probe("account", busiest, List.of(), row -> true));
+    Index<Void> newest = Index.of(Trip.DIRECT, "newest").orderBy("startedAt").counting();
+    probes.add(new Probe(Trip.DIRECT.name(), newest, List.of(), row -> true));
+    Index<Void> stuck = Index.of(Trip.DIRECT, "stuck").where("stalled", true).counting();
+    probes.add(new Probe(Trip.DIRECT.name(), stuck, List.of(), has("stalled", "").negate()));
     for (Saga<?, ?> saga : List.of(Checkout.SAGA, Trip.DIRECT)) {
       Index<Void> byStatus = Index.of(saga, "byStatus").by("status");
       for (String status : IndexModel.STATUSES) {
@@ -53,6 +65,14 @@ public final class Indexes {
               List.of(signal),
               has("status", "running").and(has("step", signal))));
     }
+    List<String> steps = Challenge.SAGA.steps().stream().map(Plan.Entry::name).toList();
+    Index<Void> byStep =
+        Index.of(Challenge.SAGA, "byStep")
+            .by("step")
+            .where("step", steps.getFirst(), steps.toArray())
+            .counting();
+    steps.forEach(
+        step -> probes.add(new Probe("challenge", byStep, List.of(step), has("step", step))));
     return List.copyOf(probes);
   }
 

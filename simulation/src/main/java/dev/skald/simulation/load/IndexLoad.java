@@ -2,7 +2,9 @@ package dev.skald.simulation.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.api.Index;
 import dev.skald.core.index.Lookup;
+import dev.skald.core.index.Totals;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -19,6 +21,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Pace;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +59,7 @@ public final class IndexLoad implements Load {
     Probe probe = Indexes.PROBES.get(random.nextInt(Indexes.PROBES.size()));
     Lookup.run(
         catalog,
-        question(probe, ""),
+        question(probe, "", Index.Range.ALL),
         client::once,
         page -> {
           if (page.status() != 409 && !Client.worthRepeating(page)) {
@@ -80,31 +83,73 @@ public final class IndexLoad implements Load {
     Invariant.INDEXES_AGREE.requireEqual("The number of entries", entries, found);
   }
 
-  /** Gives the number of rows that all the look-ups have. */
+  /** Gives the number of entries that all the look-ups' rows should have. */
   private long compareWithScans() {
     long found = 0;
     Map<String, List<JsonNode>> scans = new HashMap<>();
     for (Probe probe : Indexes.PROBES) {
-      List<String> expected =
+      String order = probe.index().order();
+      List<JsonNode> expected =
           scans.computeIfAbsent(probe.type(), this::scan).stream()
               .filter(probe.wanted())
-              .map(IndexLoad::keyOf)
-              .sorted()
+              .sorted(
+                  Comparator.<JsonNode>comparingLong(row -> Probe.numberIn(row, order))
+                      .thenComparing(IndexLoad::keyOf))
               .toList();
-      Invariant.INDEXES_AGREE.requireEqual(describe(probe), lookUp(probe), expected);
-      found += expected.size();
+      compare(probe, Index.Range.ALL, expected);
+      if (!order.isEmpty() && !expected.isEmpty()) {
+        long from = Probe.numberIn(expected.get(expected.size() / 3), order);
+        long to = Probe.numberIn(expected.getLast(), order);
+        List<JsonNode> part =
+            expected.stream()
+                .filter(
+                    row -> Probe.numberIn(row, order) >= from && Probe.numberIn(row, order) < to)
+                .toList();
+        compare(probe, Index.Range.ALL.from(from).to(to), part);
+        compare(probe, Index.Range.ALL.from(from).to(to).reversed(), part.reversed());
+        compare(probe, Index.Range.ALL.reversed(), expected.reversed());
+      }
+      if (probe.index().counted()) {
+        compareTotals(probe, expected);
+      }
+      found += expected.size() * (order.isEmpty() ? 1L : 2L);
     }
     return found;
   }
 
-  private List<String> lookUp(Probe probe) {
+  private void compare(Probe probe, Index.Range range, List<JsonNode> expected) {
+    Invariant.INDEXES_AGREE.requireEqual(
+        describe(probe) + " in " + range,
+        lookUp(probe, range),
+        expected.stream().map(IndexLoad::keyOf).toList());
+  }
+
+  private void compareTotals(Probe probe, List<JsonNode> expected) {
+    List<Response> answer = new ArrayList<>();
+    Totals.run(
+        catalog,
+        probe.type(),
+        probe.index().name(),
+        probe.values(),
+        (requests, done) -> done.accept(client.ask(requests)),
+        answer::add);
+    JsonNode totals = Json.tree(answer.getFirst().body());
+    long sum =
+        expected.stream().mapToLong(row -> Probe.numberIn(row, probe.index().summed())).sum();
+    Invariant.INDEXES_AGREE.requireEqual(
+        describe(probe) + ", counted and summed",
+        List.of(totals.path("count").asLong(-1), totals.path("sum").asLong(0)),
+        List.of((long) expected.size(), sum));
+  }
+
+  private List<String> lookUp(Probe probe, Index.Range range) {
     List<String> keys = new ArrayList<>();
     String cursor = "";
     do {
       List<Response> page = new ArrayList<>();
       Lookup.run(
           catalog,
-          question(probe, cursor),
+          question(probe, cursor, range),
           (requests, done) -> done.accept(client.ask(requests)),
           page::add);
       keys.addAll(keysIn(page.getFirst(), probe));
@@ -142,9 +187,9 @@ public final class IndexLoad implements Load {
     return keys;
   }
 
-  private static Lookup.Question question(Probe probe, String cursor) {
+  private static Lookup.Question question(Probe probe, String cursor, Index.Range range) {
     return new Lookup.Question(
-        probe.type(), probe.index().name(), probe.values(), true, cursor, PAGE);
+        probe.type(), probe.index().name(), probe.values(), true, cursor, PAGE, range);
   }
 
   private static JsonNode rowsOf(JsonNode page) {

@@ -116,6 +116,9 @@ public sealed interface Envelope {
               in.bool(),
               in.varint(),
               kind == 32 ? in.varlong() : 0);
+      case 33 ->
+          new IndexEntry(
+              in.i32(), Term.read(in), in.string(), in.bool(), in.varint(), in.varlong(), in.i64());
       case 31 -> new IndexCoverage(in.i32(), in.i32(), in.i32(), in.varint(), in.list(Input::i64));
       default -> throw new MalformedException("unknown kind of message " + kind);
     };
@@ -433,13 +436,27 @@ public sealed interface Envelope {
    * deletedAt} is when it lost the term, or 0 for a gain, and before format 5.
    */
   record IndexEntry(
-      int destination, Term term, String key, boolean present, int history, long deletedAt)
+      int destination,
+      Term term,
+      String key,
+      boolean present,
+      int history,
+      long deletedAt,
+      @Nullable Long amount)
       implements Envelope {
+    /** One that counts towards no total. */
+    public IndexEntry(
+        int destination, Term term, String key, boolean present, int history, long deletedAt) {
+      this(destination, term, key, present, history, deletedAt, null);
+    }
+
     @Override
     public void writeTo(Output out) {
-      out.u8(deletedAt == 0 ? 30 : 32).i32(destination);
+      out.u8(amount != null ? 33 : deletedAt == 0 ? 30 : 32).i32(destination);
       term.writeTo(out).string(key).bool(present).varint(history);
-      if (deletedAt != 0) {
+      if (amount != null) {
+        out.varint(deletedAt).i64(amount);
+      } else if (deletedAt != 0) {
         out.varint(deletedAt);
       }
     }

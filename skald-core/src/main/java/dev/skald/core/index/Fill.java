@@ -2,21 +2,19 @@ package dev.skald.core.index;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.skald.model.wire.Format;
-import java.util.SortedMap;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
-import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.IndexModel;
-import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Goes through a shard when an index is new, or when another build leads it that may file some
  * owner otherwise, as the index's seal tells. It first takes back the entries of every index that
- * has not been kept whole. It then works out each owner's terms, and posts those that differ. Every shard is
- * told which indexes are checked here, before the first of those messages and after the last.
+ * has not been kept whole. It then works out each owner's terms, and posts those that differ. Every
+ * shard is told which indexes are checked here, before the first of those messages and after the
+ * last.
  *
  * <p>An owner whose terms can't be told holds up the indexes that need them, and no others.
  */
@@ -43,9 +42,13 @@ final class Fill {
   private final Context context;
   private final Outbox outbox;
   private final Postings postings;
+  private final Entries entries;
   private final KeyPage.Source sagas;
   private final Function<Address, List<IndexModel>> refresh;
-  private final List<Long> declared;
+
+  /** This build's indexes, less those that wait for format 6. */
+  private List<Long> declared;
+
   private FillState state;
 
   /** Whether the row lacks the seals, which format 5 has no place for. */
@@ -67,14 +70,16 @@ final class Fill {
       Context context,
       Outbox outbox,
       Postings postings,
+      Entries entries,
       KeyPage.Source sagas,
       Function<Address, List<IndexModel>> refresh) {
     this.context = context;
     this.outbox = outbox;
     this.postings = postings;
+    this.entries = entries;
     this.sagas = sagas;
     this.refresh = refresh;
-    declared = context.catalog.indexes().stream().map(IndexModel::id).sorted().toList();
+    declared = List.copyOf(usable().keySet());
     state = requireNonNullElse(context.rows.get(KEY, FillState::read), FillState.UNUSED);
     cursor = state.cursor();
     postings.fill = state;
@@ -85,8 +90,20 @@ final class Fill {
     }
   }
 
+  /** The seals of the indexes that the shard's format can hold, by their ids. */
+  private SortedMap<Long, Long> usable() {
+    SortedMap<Long, Long> seals = new TreeMap<>();
+    for (IndexModel index : context.catalog.indexes()) {
+      if (index.isPlain() || context.rows.writes(Format.V6)) {
+        seals.put(index.id(), index.seal());
+      }
+    }
+    return seals;
+  }
+
   void tick() {
-    if (!declared.isEmpty() && state.history() != history()) {
+    if ((!declared.isEmpty() && state.history() != history())
+        || (declared.size() < context.catalog.indexes().size() && context.rows.writes(Format.V6))) {
       begin();
     } else if (sealsUnsaved && context.rows.writes(Format.V6)) {
       save(state);
@@ -99,8 +116,8 @@ final class Fill {
 
   private void begin() {
     heldUp.clear();
-    SortedMap<Long, Long> seals = new TreeMap<>();
-    context.catalog.indexes().forEach(index -> seals.put(index.id(), index.seal()));
+    SortedMap<Long, Long> seals = usable();
+    declared = List.copyOf(seals.keySet());
     save(state.begin(history(), context.catalog.indexStamp(), seals, FIRST));
     cursor = state.cursor();
   }
@@ -184,10 +201,7 @@ final class Fill {
 
   private void visit(Table table, Key key) {
     if (table == Table.INDEX_ENTRY) {
-      // Its owner may have forgotten it. If not, it has been posted again, or will be.
-      if (new Input(context.rows.require(key, Row.Raw::read).bytes()).varint() < state.history()) {
-        context.rows.delete(key);
-      }
+      entries.sweep(key, state.history());
       return;
     }
     Address owner = Address.read(key.from(Table.OWNER_AT));
@@ -230,7 +244,9 @@ final class Fill {
   }
 
   private boolean isPending(IndexModel index) {
-    return !isChecked(index.id()) && !heldUp.containsKey(index.id());
+    return declared.contains(index.id())
+        && !isChecked(index.id())
+        && !heldUp.containsKey(index.id());
   }
 
   private void save(FillState next) {

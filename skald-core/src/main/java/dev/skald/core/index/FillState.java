@@ -1,20 +1,20 @@
 package dev.skald.core.index;
 
-import dev.skald.model.catalog.IndexModel;
-import java.util.SortedMap;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How far a shard's {@link Fill} has got. Both halves of a split go on from it.
  *
- * <p>The row has two lists of indexes' ids. The seals and the stamp end the first, and the
- * checked indexes end the second, each after a divider. A row of format 4 has no dividers, and counts as another
- * build's.
+ * <p>The row has two lists of indexes' ids. The seals and the stamp end the first, and the checked
+ * indexes end the second, each after a divider. A row of format 4 has no dividers, and counts as
+ * another build's.
  *
  * @param history the depth of the cluster's history. In a new one, entries may have been lost.
  * @param stamp that of the build that leads, or {@link #NO_STAMP}

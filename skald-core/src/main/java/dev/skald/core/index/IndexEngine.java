@@ -12,7 +12,6 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
-import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
@@ -20,7 +19,6 @@ import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.MalformedException;
-import dev.skald.model.wire.Output;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,6 +29,7 @@ public final class IndexEngine {
   private final Owners objects;
   private final Owners sagas;
   private final Coverage coverage;
+  private final Entries entries;
   private final Fill fill;
 
   /** {@code sagaKeys} pages through {@link Table#SAGA}, with the sagas that are resident. */
@@ -46,19 +45,14 @@ public final class IndexEngine {
     this.objects = objects;
     this.sagas = sagas;
     coverage = new Coverage(context.rows);
-    fill = new Fill(context, outbox, postings, sagaKeys, this::refresh);
+    entries = new Entries(context.rows);
+    fill = new Fill(context, outbox, postings, entries, sagaKeys, this::refresh);
     postings.doubt = fill::doubt;
     postings.unseal = fill::unseal;
   }
 
   public void receive(Envelope.IndexEntry entry) {
-    Key key = entryKey(entry.destination(), entry.term(), entry.key().getBytes(UTF_8));
-    if (entry.present()) {
-      context.rows.put(key, new Row.Raw(new Output(1).varint(entry.history()).finish()));
-    } else {
-      context.rows.delete(key);
-      context.rows.removesLate(entry.deletedAt());
-    }
+    entries.receive(entry);
   }
 
   public void receive(Envelope.IndexCoverage notice) {
@@ -67,22 +61,32 @@ public final class IndexEngine {
 
   /** A page of the entries that a term has at that hash. */
   public Response entries(int hash, Term term, String cursor, int limit) throws Failure {
-    int percent = coverage.percent(term.index(), fill.history());
-    if (percent < 100) {
-      throw stillFilling(percent + "% of the cluster has finished");
-    }
-    requireChecked(term);
-    Key prefix = entryKey(hash, term, Bytes.EMPTY);
+    requireWhole(term);
+    Key prefix = Entries.keyOf(hash, term, Bytes.EMPTY);
     Key end = prefix.endOfPrefix();
     int skip = prefix.bytes().length;
-    KeyPage page = context.rows.page(entryKey(hash, term, placeOf(cursor)), end, limit);
-    List<JsonObject> entries =
+    KeyPage page = context.rows.page(Entries.keyOf(hash, term, placeOf(cursor)), end, limit);
+    List<JsonObject> found =
         page.keys().stream()
             .map(key -> new JsonObject().text("key", new String(rest(key, skip), UTF_8)))
             .toList();
     Key next = page.next();
     byte[] place = next != null && next.compareTo(end) < 0 ? rest(next, skip) : null;
-    return Response.ok(Cursors.page("entries", entries, place));
+    return Response.ok(Cursors.page("entries", found, place));
+  }
+
+  /** The count and the sum that a term has at that hash. */
+  public Response total(int hash, Term term) throws Failure {
+    requireWhole(term);
+    return Totals.answer(entries.totalOf(hash, term), true);
+  }
+
+  private void requireWhole(Term term) throws Failure {
+    int percent = coverage.percent(term.index(), fill.history());
+    if (percent < 100) {
+      throw stillFilling(percent + "% of the cluster has finished");
+    }
+    requireChecked(term);
   }
 
   private static byte[] placeOf(String cursor) throws Failure {
@@ -109,7 +113,7 @@ public final class IndexEngine {
   /** It goes by what the owner reads as now. One that was filed wrongly puts the rest in doubt. */
   private boolean has(Address owner, Term term) throws Failure {
     Postings.Posted posted = postings.of(owner);
-    if (!posted.terms().contains(term)) {
+    if (!anyClaims(posted.terms(), term)) {
       return false;
     }
     // An ended saga's row shows nothing of its input, which may be gone.
@@ -120,9 +124,13 @@ public final class IndexEngine {
     throw stillFilling("a stored value no longer reads as it did");
   }
 
+  private static boolean anyClaims(List<Term> terms, Term claim) {
+    return terms.stream().anyMatch(term -> term.claim().equals(claim));
+  }
+
   private boolean readsAs(Address owner, Term term) {
     try {
-      return ownersOf(owner).readTerms(owner).terms().contains(term);
+      return anyClaims(ownersOf(owner).readTerms(owner).terms(), term);
     } catch (Failure notNow) {
       return true; // This very build filed it, and its row will give the error.
     }
@@ -191,9 +199,5 @@ public final class IndexEngine {
   /** When the filling goes on, or the end of time if it is done. */
   public long nextFillDue() {
     return Math.max(context.passed(), fill.nextDue());
-  }
-
-  private static Key entryKey(int hash, Term term, byte[] owner) {
-    return Key.of(term.writeTo(Table.INDEX_ENTRY.key().i32(hash)).raw(owner));
   }
 }

@@ -1,7 +1,9 @@
 package dev.skald.core.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.skald.api.Index;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
@@ -10,6 +12,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.IndexModel;
+import dev.skald.model.catalog.Ranks;
 import dev.skald.model.catalog.Term;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
@@ -28,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * One page of a look-up, on the node that took it. It merges the entries of a term's buckets in
- * order of key, and then has each owner confirm its entry and give its row.
+ * order of place, and then has each owner confirm its entry and give its row.
  */
 public final class Lookup {
   private static final int ROWS_AT_ONCE = 128;
@@ -53,12 +56,29 @@ public final class Lookup {
       List<String> values,
       boolean withState,
       String cursor,
-      int limit) {}
+      int limit,
+      Index.Range range) {
+    public Question(
+        String type,
+        String index,
+        List<String> values,
+        boolean withState,
+        String cursor,
+        int limit) {
+      this(type, index, values, withState, cursor, limit, Index.Range.ALL);
+    }
+  }
 
   private final Catalog catalog;
   private final IndexModel index;
   private final Question question;
   private final Term term;
+
+  /** What the entries that it reads are filed under. */
+  private final Term filed;
+
+  /** The first place beyond the range, or null if that is open. */
+  private final byte @Nullable [] end;
 
   private final Shards shards;
   private final Consumer<Response> done;
@@ -69,7 +89,7 @@ public final class Lookup {
   private int reads;
   private int atOnce = ROWS_AT_ONCE;
 
-  /** The first key that some bucket has yet to be read from, or null if all have ended. */
+  /** The first place that some bucket has yet to be read from, or null if all have ended. */
   private byte @Nullable [] unread;
 
   private Lookup(
@@ -84,25 +104,52 @@ public final class Lookup {
     this.shards = shards;
     this.done = done;
     term = index.termFor(question.values());
-    unread = question.cursor().isEmpty() ? Bytes.EMPTY : placeOf(question.cursor());
+    Index.Range range = question.range();
+    if (!index.isOrdered() && !range.equals(Index.Range.ALL)) {
+      throw new IllegalArgumentException(index + " has no order; declare it with orderBy");
+    }
+    filed = range.reverse() ? term.reversed() : term;
+    byte[] from = boundary("from", range.from());
+    byte[] to = boundary("to", range.to());
+    byte[] start = requireNonNullElse(range.reverse() ? to : from, Bytes.EMPTY);
+    end = range.reverse() ? from : to;
+    byte[] place = question.cursor().isEmpty() ? start : placeOf(question.cursor());
+    unread = ORDER.compare(place, start) < 0 ? start : place;
+  }
+
+  /** The place between the entries below a bound and the rest, or null if there is no bound. */
+  private byte @Nullable [] boundary(String name, String bound) {
+    if (bound.isEmpty()) {
+      return null;
+    }
+    String rank = index.rankOf(name, bound);
+    return (question.range().reverse() ? Ranks.mirror(rank) + Ranks.PAST : rank).getBytes(UTF_8);
+  }
+
+  /** Gives null, and tells {@code missing}, if there is no such index. */
+  static @Nullable IndexModel indexNamed(
+      Catalog catalog, String type, String name, Consumer<Response> missing) {
+    List<IndexModel> known = catalog.indexesOf(type);
+    List<String> names = known.stream().map(IndexModel::name).toList();
+    if (names.contains(name)) {
+      return known.get(names.indexOf(name));
+    }
+    String others = names.isEmpty() ? "none" : names.toString();
+    missing.accept(
+        Response.problem(ResultCode.NOT_FOUND, "there is no such index; that type has " + others));
+    return null;
   }
 
   /** Gives {@code {"objects" or "sagas": [...], "next"}}, or the first failure of any shard. */
   public static void run(
       Catalog catalog, Question question, Shards shards, Consumer<Response> done) {
-    List<IndexModel> known = catalog.indexesOf(question.type());
-    List<String> names = known.stream().map(IndexModel::name).toList();
-    int at = names.indexOf(question.index());
-    if (at < 0) {
-      String others = names.isEmpty() ? "none" : names.toString();
-      done.accept(
-          Response.problem(
-              ResultCode.NOT_FOUND, "there is no such index; that type has " + others));
+    IndexModel index = indexNamed(catalog, question.type(), question.index(), done);
+    if (index == null) {
       return;
     }
     Lookup lookup;
     try {
-      lookup = new Lookup(catalog, known.get(at), question, shards, done);
+      lookup = new Lookup(catalog, index, question, shards, done);
     } catch (IllegalArgumentException invalid) {
       done.accept(Response.problem(ResultCode.INVALID, String.valueOf(invalid.getMessage())));
       return;
@@ -123,7 +170,7 @@ public final class Lookup {
   }
 
   private void askBuckets(String from) {
-    Search search = new Search.Entries(index.type(), term);
+    Search search = new Search.Entries(index.type(), filed);
     shards.ask(
         IntStream.range(0, Term.BUCKETS)
             .<Request>mapToObj(
@@ -147,6 +194,10 @@ public final class Lookup {
         unread = unread == null || ORDER.compare(next, unread) < 0 ? next : unread;
       }
     }
+    if (end != null) {
+      candidates.tailSet(end).clear();
+      unread = unread != null && ORDER.compare(unread, end) < 0 ? unread : null;
+    }
     if (unread != null) {
       candidates.tailSet(unread).clear();
     }
@@ -159,9 +210,19 @@ public final class Lookup {
   }
 
   private Request toOwner(byte[] candidate) {
-    String key = new String(candidate, UTF_8);
-    Search match = new Search.Match(index.type(), key, term, question.withState());
-    return new Request.Find(catalog.address(index.type(), key).hash(), match, "", 1);
+    Ranks.Place place = read(new String(candidate, UTF_8));
+    Term claim = term.with(place.rank(), null).claim();
+    Search match = new Search.Match(index.type(), place.key(), claim, question.withState());
+    return new Request.Find(catalog.address(index.type(), place.key()).hash(), match, "", 1);
+  }
+
+  private Ranks.Place read(String place) {
+    if (!index.isOrdered()) {
+      return new Ranks.Place("", place);
+    }
+    return question.range().reverse()
+        ? Ranks.Place.ofReversed(place)
+        : Ranks.Place.ofForward(place);
   }
 
   /** The page ends before the first row that could not be had, or fails if it would get nowhere. */
@@ -197,7 +258,7 @@ public final class Lookup {
 
   /** The checksum tells a cursor that was damaged, or is another look-up's. */
   private byte[] cursorAt(byte[] place) {
-    Output checked = term.writeTo(new Output(64)).raw(place);
+    Output checked = filed.writeTo(new Output(64)).raw(place);
     return new Output(64).i64(Bytes.hash(checked.array(), 0, checked.size())).raw(place).toBytes();
   }
 

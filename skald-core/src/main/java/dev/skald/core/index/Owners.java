@@ -1,9 +1,9 @@
 package dev.skald.core.index;
 
-import dev.skald.model.catalog.Filing;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Filing;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.Term;
 import java.util.List;

@@ -2,8 +2,6 @@ package dev.skald.core.index;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.skald.model.catalog.IndexModel;
-import dev.skald.model.catalog.Filing;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
@@ -15,12 +13,20 @@ import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.Filing;
+import dev.skald.model.catalog.IndexModel;
+import dev.skald.model.catalog.Ranks;
 import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +42,31 @@ public final class Postings {
     static final Posted NONE = new Posted(List.of(), Owners.NEVER, 0);
 
     static Posted read(Input in) {
-      return new Posted(in.list(Term::read), in.i64(), in.varint());
+      List<UnaryOperator<Term>> details =
+          in.fields().get(Field.INDEX_TERMS, all -> all.list(Posted::readDetails));
+      List<Term> terms = new ArrayList<>(in.list(Term::read));
+      for (int i = 0; details != null && i < terms.size(); i++) {
+        terms.set(i, details.get(i).apply(terms.get(i)));
+      }
+      return new Posted(terms, in.i64(), in.varint());
+    }
+
+    private static UnaryOperator<Term> readDetails(Input in) {
+      String rank = in.string();
+      Long amount = in.bool() ? in.i64() : null;
+      return term -> term.with(rank, amount);
+    }
+
+    private static Output writeDetails(Output out, List<Term> terms) {
+      out.varint(terms.size());
+      for (Term term : terms) {
+        Long amount = term.amount();
+        out.string(term.rank()).bool(amount != null);
+        if (amount != null) {
+          out.i64(amount);
+        }
+      }
+      return out;
     }
 
     /** Only an ended saga expires. */
@@ -46,6 +76,9 @@ public final class Postings {
 
     @Override
     public void writeTo(Output out) {
+      if (!terms.stream().allMatch(Term::isPlain)) {
+        out.fields(Fields.NONE.with(Field.INDEX_TERMS, terms, Posted::writeDetails));
+      }
       out.varint(terms.size());
       terms.forEach(term -> term.writeTo(out));
       out.i64(dueAt).varint(failures);
@@ -72,8 +105,14 @@ public final class Postings {
   }
 
   /** The owner has just these terms, from this batch until it expires. */
-  public void set(Address owner, List<Term> terms, long expiresAt) {
+  public void set(Address owner, List<Term> all, long expiresAt) {
+    List<Term> terms = storable(all);
     replace(owner, terms.isEmpty() ? Posted.NONE : new Posted(terms, dueTime(expiresAt), 0));
+  }
+
+  /** An index that format 5 can't hold is filled once the shard has left that. */
+  private List<Term> storable(List<Term> terms) {
+    return context.rows.writes(Format.V6) ? terms : terms.stream().filter(Term::isPlain).toList();
   }
 
   /** The same for an owner that this build has not just written. */
@@ -115,7 +154,7 @@ public final class Postings {
   /** The owner can't be read. It has only those terms, and is stalled, until it can. */
   void fail(Address owner, List<Term> kept, Failure cause) {
     int failures = of(owner).failures() + 1;
-    replace(owner, new Posted(kept, context.time.retryTime(failures), failures));
+    replace(owner, new Posted(storable(kept), context.time.retryTime(failures), failures));
     context.stalledWork.report(
         owner, StalledWork.Kind.INDEX, "", cause.reason(), failures, Bytes.EMPTY);
   }
@@ -157,25 +196,28 @@ public final class Postings {
     }
   }
 
+  /** An entry whose amount alone has changed is replaced, so that its count never drops. */
   private void postDifference(Address owner, Posted these, Posted less, boolean present) {
     for (Term term : these.terms()) {
-      if (!less.terms().contains(term)) {
-        post(owner, term, present);
+      boolean stays = less.terms().stream().anyMatch(term::hasPlaceOf);
+      // Release 0.5.0 stored marks as terms, which have no entries.
+      if (term.high() == 0 || (stays && (!present || less.terms().contains(term)))) {
+        continue;
+      }
+      Ranks.Place place = new Ranks.Place(term.rank(), owner.key());
+      post(owner, term.with("", null), place.forward(), present, term.amount());
+      if (!stays && !term.rank().isEmpty()) {
+        post(owner, term.reversed(), place.reversed(), present, null);
       }
     }
   }
 
-  private void post(Address owner, Term term, boolean present) {
-    if (term.high() != 0) { // Release 0.5.0 stored marks as terms, which have no entries.
-      outbox.post(
-          new Envelope.IndexEntry(
-              term.hashFor(owner),
-              term,
-              owner.key(),
-              present,
-              fill.history(),
-              present ? 0 : context.passed()));
-    }
+  private void post(
+      Address owner, Term term, String place, boolean present, @Nullable Long amount) {
+    long deletedAt = present ? 0 : context.passed();
+    outbox.post(
+        new Envelope.IndexEntry(
+            term.hashFor(owner), term, place, present, fill.history(), deletedAt, amount));
   }
 
   @Nullable Address firstDue() {

@@ -246,6 +246,7 @@ final class Dispatcher {
               : objects.reader().changes(wanted, cursor, limit);
       case Search.Sagas wanted -> sagas.find(wanted, cursor, limit);
       case Search.Entries wanted -> indexes.entries(hash, wanted.term(), cursor, limit);
+      case Search.Total wanted -> indexes.total(hash, wanted.term());
       case Search.Match wanted -> indexes.match(wanted);
     };
   }

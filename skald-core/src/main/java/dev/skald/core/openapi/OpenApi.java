@@ -135,9 +135,28 @@ public final class OpenApi {
     operation("get", path, index.type(), "find." + index.name(), "Look up " + index.name())
         .values(index.fields())
         .parameters("state", "cursor", "limit")
-        .answers(200, "A page, in order of key.", page)
+        .parameters(
+            index.isOrdered() ? new String[] {"rankFrom", "rankTo", "reverse"} : new String[0])
+        .answers(200, "A page, in the index's order and then in order of key.", page)
         .failsAs("409", "IndexFilling")
         .finish();
+    if (index.isCounted()) {
+      ObjectNode totals = index.isSummed() ? record("count", "sum") : record("count");
+      fields(totals).set("count", schemas.of(long.class));
+      if (index.isSummed()) {
+        fields(totals).set("sum", Schemas.typed("integer"));
+      }
+      operation(
+              "get",
+              path + "/totals",
+              index.type(),
+              "totals." + index.name(),
+              "Count " + index.name())
+          .values(index.fields())
+          .answers(200, "The totals under those values.", totals)
+          .failsAs("409", "IndexFilling")
+          .finish();
+    }
   }
 
   private ObjectNode pageOf(ObjectModel object) {

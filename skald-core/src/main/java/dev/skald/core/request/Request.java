@@ -668,9 +668,11 @@ public sealed interface Request {
 
     @Override
     public int format() {
-      return search instanceof Search.Changes
-          ? FeedCursor.formatOf(cursor)
-          : Format.oldestWritten();
+      return switch (search) {
+        case Search.Changes changes -> FeedCursor.formatOf(cursor);
+        case Search.Total total -> Format.V6;
+        default -> Format.oldestWritten();
+      };
     }
 
     /** A scan is not urgent, so it waits and is refused with clients' calls. */

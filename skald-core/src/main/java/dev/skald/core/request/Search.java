@@ -115,7 +115,9 @@ public sealed interface Search {
     }
   }
 
-  /** Gives {@code {"entries": [{"key"}], "next"}} for one of a term's buckets, in order of key. */
+  /**
+   * Gives {@code {"entries": [{"key"}], "next"}} for one of a term's buckets. Each key is a place.
+   */
   record Entries(String type, Term term) implements Search {
     @Override
     public Output writeTo(Output out) {
@@ -123,11 +125,22 @@ public sealed interface Search {
     }
   }
 
-  /** Gives the row of an object or a saga if it has that term now, and otherwise no body. */
+  /**
+   * Gives the row of an object or a saga if it has a term with that {@link Term#claim} now, and
+   * otherwise no body.
+   */
   record Match(String type, String key, Term term, boolean withState) implements Search {
     @Override
     public Output writeTo(Output out) {
       return term.writeTo(out.u8(11).string(type).string(key)).bool(withState);
+    }
+  }
+
+  /** Gives {@code {"count", "sum"}} for one of a term's buckets. */
+  record Total(String type, Term term) implements Search {
+    @Override
+    public Output writeTo(Output out) {
+      return term.writeTo(out.u8(12).string(type));
     }
   }
 
@@ -140,6 +153,7 @@ public sealed interface Search {
       case 4 -> new Collections(in.string(), in.string());
       case 10 -> new Entries(in.string(), Term.read(in));
       case 11 -> new Match(in.string(), in.string(), Term.read(in), in.bool());
+      case 12 -> new Total(in.string(), Term.read(in));
       default -> throw new MalformedException("unknown kind of search");
     };
   }

@@ -10,14 +10,17 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
-import dev.skald.model.catalog.IndexModel;
-import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.Filing;
+import dev.skald.model.catalog.IndexModel;
+import dev.skald.model.catalog.IndexModel.SagaFields;
+import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.deploy.Parts;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -29,20 +32,18 @@ import org.jspecify.annotations.Nullable;
 final class IndexedSagas implements Owners {
   private static final int MOST_REMEMBERED = 1024;
 
-  /** All that an index sees of a saga and that can change. */
-  private record Phase(String status, List<String> signals) {}
-
   /**
-   * The phases in which some running sagas were last posted. Reading a large input again at each of
-   * thousands of children's reports would be quadratic.
+   * The fields with which some running sagas were last posted. Reading a large input again at each
+   * of thousands of children's reports would be quadratic.
    */
-  private final SequencedMap<Address, Phase> posted = new LinkedHashMap<>();
+  private final SequencedMap<Address, List<SagaFields<String>>> posted = new LinkedHashMap<>();
 
   private final TurnContext context;
   private final SagaStore store;
   private final Planner planner;
   private final SagaRepeats repeats;
   private final Postings postings;
+  private final Function<SagaRow, String> stepOf;
   private final Function<SagaRow, JsonObject> describe;
 
   IndexedSagas(
@@ -51,12 +52,14 @@ final class IndexedSagas implements Owners {
       Planner planner,
       SagaRepeats repeats,
       Postings postings,
+      Function<SagaRow, String> stepOf,
       Function<SagaRow, JsonObject> describe) {
     this.context = context;
     this.store = store;
     this.planner = planner;
     this.repeats = repeats;
     this.postings = postings;
+    this.stepOf = stepOf;
     this.describe = describe;
   }
 
@@ -66,8 +69,8 @@ final class IndexedSagas implements Owners {
       return;
     }
     try {
-      Phase before = posted.remove(saga.address);
-      Phase phase = new Phase(saga.status.label, awaited(saga, planOf(saga)));
+      List<SagaFields<String>> before = posted.remove(saga.address);
+      List<SagaFields<String>> phase = fieldsOf(saga, awaited(saga, planOf(saga)));
       if (!phase.equals(before)) {
         post(saga);
       }
@@ -123,7 +126,7 @@ final class IndexedSagas implements Owners {
     if (filing != null) {
       return new Owners.Reading(filing, saga.expiresAt);
     }
-    var withoutInput = new IndexModel.SagaFields<>("", saga.status.label, "");
+    var withoutInput = fieldsOf(saga, List.of("")).getFirst();
     return new Owners.Reading(
         new Filing(IndexModel.termsOf(requireNonNull(byInput.get(false)), withoutInput), List.of()),
         saga.expiresAt,
@@ -213,14 +216,24 @@ final class IndexedSagas implements Owners {
   /** A saga that waits for several signals at once has the terms of each. */
   private Filing file(SagaRow saga, SagaModel plan, byte[] stored) throws Failure {
     List<IndexModel> indexes = context.catalog.indexesOf(saga.address.type());
-    List<IndexModel.SagaFields<String>> fields =
-        awaited(saga, plan).stream()
-            .map(signal -> new IndexModel.SagaFields<>("", saga.status.label, signal))
-            .toList();
+    List<SagaFields<String>> fields = fieldsOf(saga, awaited(saga, plan));
     return context.user.read(
         saga.address,
         new CodeName(saga.address.type(), "input"),
         () -> plan.file(indexes, stored, fields));
+  }
+
+  /** All that indexes see of it but its input. A step that none reads is no change. */
+  private List<SagaFields<String>> fieldsOf(SagaRow saga, List<String> signals) {
+    boolean readsStep =
+        context.catalog.indexesOf(saga.address.type()).stream().anyMatch(IndexModel::readsStep);
+    String step = readsStep ? stepOf.apply(saga) : "";
+    boolean stalled = !saga.ended() && !saga.stalled(true).isEmpty();
+    Optional<Instant> startedAt =
+        saga.startedAt == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(saga.startedAt));
+    return signals.stream()
+        .map(signal -> new SagaFields<>("", saga.status.label, signal, step, stalled, startedAt))
+        .toList();
   }
 
   /** The signals that it waits for, or else one empty name. */

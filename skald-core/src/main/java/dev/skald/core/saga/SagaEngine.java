@@ -98,9 +98,11 @@ public final class SagaEngine {
     repeats = new SagaRepeats(store, journal);
     interventions = new Interventions(context, store, planner, machine, outbox, refused, repeats);
     published = new PublishedResults(context, planner);
-    indexed = new IndexedSagas(context, store, planner, repeats, postings, this::rowOf);
+    indexed =
+        new IndexedSagas(context, store, planner, repeats, postings, this::stepOf, this::rowOf);
     if (context.catalog.indexes().stream().anyMatch(IndexModel::findsSagas)) {
       store.indexer = indexed::changed;
+      store.indexesSteps = context.catalog.indexes().stream().anyMatch(IndexModel::readsStep);
     }
     relatives = new FamilyInbox(context, store, planner, machine, machine.family);
     outcomes = new OutcomeFeed(context, journal, store);
@@ -265,14 +267,16 @@ public final class SagaEngine {
     if (saga.purged) {
       json.json("purged", Json.write(true));
     }
-    json.text(
-        "step",
-        saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga));
+    json.text("step", stepOf(saga));
     machine.family.describe(saga, json);
     Tries.describe(saga, json);
     return markDecided(saga, json)
         .text("reason", saga.reason)
         .text("stalled", saga.ended() ? "" : stalled(saga));
+  }
+
+  private String stepOf(SagaRow saga) {
+    return saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga);
   }
 
   /** A saga that waits for a signal has not yet tried to use its plan, but will need it. */

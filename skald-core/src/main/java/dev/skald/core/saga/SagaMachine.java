@@ -102,7 +102,7 @@ final class SagaMachine {
         saga, index, Entry.Verdict.APPLIED, detail == null ? Bytes.EMPTY : detail.result());
     if (saga.status == SagaRow.Status.RUNNING && !wasStalled && !wasDue && !allApplied(saga)) {
       // Nothing else has changed, and looking at every branch for each reply would be quadratic.
-      store.saveProgress(saga);
+      store.branchApplied(saga);
     } else {
       proceed(saga);
     }

@@ -124,6 +124,9 @@ final class SagaStore {
   /** Hears of a running saga's changes, and of its end. It is null unless sagas are indexed. */
   @Nullable Consumer<SagaRow> indexer;
 
+  /** Whether some index reads sagas' steps, which each branch's reply may change. */
+  boolean indexesSteps;
+
   SagaStore(TurnContext context, Journal journal, Redactor redactor, Consumer<SagaRow> spilling) {
     this.spilling = spilling;
     this.context = context;
@@ -302,6 +305,14 @@ final class SagaStore {
         && deadlines.size() < context.settings.queueWindow()) {
       deadlines.add(timer);
     }
+  }
+
+  /** As {@link #saveProgress}, when one of a stage's branches has been applied. */
+  void branchApplied(SagaRow saga) {
+    if (indexesSteps && indexer != null) {
+      indexer.accept(saga);
+    }
+    saveProgress(saga);
   }
 
   /** As {@link #save}, when nothing but its journal or the state of a sound branch has changed. */

@@ -86,6 +86,7 @@ final class Ownership {
           REFUSED_MESSAGE,
           PERMITS,
           INDEX_ENTRY,
+          INDEX_TOTAL,
           INDEX_POSTED,
           QUARANTINE ->
           Clue.PREFIX;

@@ -106,7 +106,9 @@ public enum Table {
   /** The indexes that the shard's owners are in, and how far the filling of new ones has got. */
   INDEX_FILL(83),
   /** The hashes from which the shard has had all of an index's entries. */
-  INDEX_COVERAGE(84);
+  INDEX_COVERAGE(84),
+  /** The count and the sum of a term's entries at one hash. */
+  INDEX_TOTAL(85);
 
   /** Where the address starts in a key made by {@link #key(Address)}. */
   public static final int OWNER_AT = 5;

@@ -49,7 +49,7 @@ final class FieldPath {
 
   final String name;
   final List<String> steps;
-  private final Class<?> type;
+  final Class<?> type;
 
   /** Throws IllegalArgumentException if {@code root} has no such field. */
   FieldPath(JavaType root, String name) {

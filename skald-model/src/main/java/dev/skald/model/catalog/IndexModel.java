@@ -2,10 +2,6 @@ package dev.skald.model.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Function;
-import java.util.LinkedHashSet;
-import java.util.TreeSet;
-import java.util.Set;
 import dev.skald.api.Index;
 import dev.skald.api.Plan;
 import dev.skald.model.json.Json;
@@ -13,9 +9,15 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
 import dev.skald.model.wire.Sha256;
 import java.lang.invoke.MethodType;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +36,15 @@ public final class IndexModel {
    * What an index sees of a saga.
    *
    * @param awaiting a signal that it waits for, or empty
+   * @param step as its status shows it
    */
-  public record SagaFields<I>(I input, String status, String awaiting) {}
+  public record SagaFields<I>(
+      I input,
+      String status,
+      String awaiting,
+      String step,
+      boolean stalled,
+      Optional<Instant> startedAt) {}
 
   private record Filter(FieldPath field, Index.Comparison comparison, List<String> operands) {
     boolean passes(@Nullable Object value) {
@@ -62,6 +71,9 @@ public final class IndexModel {
 
   private final List<FieldPath> fields;
   private final List<Filter> filters;
+  private final @Nullable FieldPath order;
+  private final @Nullable FieldPath summed;
+  private final boolean readsStep;
   private final long id;
 
   /** Set once all the indexes of its type are known. */
@@ -102,9 +114,17 @@ public final class IndexModel {
               .map(name -> new FieldPath(root, name).requireComparable())
               .toList();
       filters = declared.conditions().stream().map(condition -> filterOf(root, condition)).toList();
+      order = declared.order().isEmpty() ? null : new FieldPath(root, declared.order());
+      summed = declared.summed().isEmpty() ? null : new FieldPath(root, declared.summed());
+      if (order != null && !Ranks.canRank(order.type)) {
+        throw new IllegalArgumentException(order.name + " must be a number or a time");
+      } else if (summed != null && !summed.isWholeNumber()) {
+        throw new IllegalArgumentException(summed.name + " must be a whole number");
+      }
     } catch (IllegalArgumentException mistake) {
       throw new IllegalArgumentException("In " + this + ", " + mistake.getMessage(), mistake);
     }
+    readsStep = findsSagas() && paths().anyMatch(path -> path.startsWith("step"));
     id = hashOfDefinition();
   }
 
@@ -134,6 +154,9 @@ public final class IndexModel {
       out.string(filter.field.name).string(filter.comparison.name());
       out.bool(false).varint(filter.operands.size());
       filter.operands.forEach(out::string);
+    }
+    if (!isPlain()) {
+      out.string(declared.order()).bool(isCounted()).string(declared.summed());
     }
     return Bytes.getLong(Sha256.of(out.toBytes()), 0);
   }
@@ -171,7 +194,38 @@ public final class IndexModel {
   }
 
   private Stream<FieldPath> paths() {
-    return Stream.concat(fields.stream(), filters.stream().map(Filter::field));
+    return Stream.of(
+            fields.stream(),
+            filters.stream().map(Filter::field),
+            Stream.ofNullable(order),
+            Stream.ofNullable(summed))
+        .flatMap(paths -> paths);
+  }
+
+  public boolean readsStep() {
+    return readsStep;
+  }
+
+  public boolean isOrdered() {
+    return order != null;
+  }
+
+  public boolean isCounted() {
+    return declared.counted();
+  }
+
+  public boolean isSummed() {
+    return summed != null;
+  }
+
+  /** Whether format 5 can hold it. */
+  public boolean isPlain() {
+    return !isOrdered() && !isCounted();
+  }
+
+  /** The rank of a look-up's bound. Throws IllegalArgumentException if there can be none. */
+  public String rankOf(String name, String bound) {
+    return Ranks.ofBound(name, bound, requireNonNull(order).type);
   }
 
   /** A value as a look-up gives it. */
@@ -200,7 +254,9 @@ public final class IndexModel {
     return declared.fields();
   }
 
-  /** A saga has the terms of each of its {@code sagaFields}. An object gives any one value there. */
+  /**
+   * A saga has the terms of each of its {@code sagaFields}. An object gives any one value there.
+   */
   static Filing file(
       List<IndexModel> indexes, StoredFields.@Nullable Reader stored, List<?> sagaFields) {
     Set<Term> terms = new LinkedHashSet<>();
@@ -244,7 +300,10 @@ public final class IndexModel {
       }
       values.add(FieldPath.filedAs(value));
     }
-    return Term.of(id, values);
+    Object ranked = order == null ? null : valueOf.apply(order);
+    String rank = order == null ? "" : ranked == null ? null : Ranks.of(ranked);
+    long amount = summed != null && valueOf.apply(summed) instanceof Number n ? n.longValue() : 0;
+    return rank == null ? null : Term.of(id, values).with(rank, isCounted() ? amount : null);
   }
 
   /** The term that a look-up asks for. Throws IllegalArgumentException if there can be none. */

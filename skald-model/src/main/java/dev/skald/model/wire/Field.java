@@ -15,6 +15,12 @@ public enum Field {
 
   // 1 to 19: objects, schedules and their turns.
 
+  /** On an index's entry: what it adds to its term's sum. It then also counts. */
+  INDEX_AMOUNT(18),
+
+  /** On the terms that an owner has posted: the rank and the amount of each. */
+  INDEX_TERMS(19),
+
   // 20 to 39: sagas.
 
   // 40 to 59: outside calls.

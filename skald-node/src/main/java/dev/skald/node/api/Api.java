@@ -106,7 +106,9 @@ public final class Api implements Router {
     routes.add(GET, "v1/objects/*/*/collections", CONTENTS, finding::collections);
     routes.add(GET, "v1/objects/*", LIST, finding::objects);
     routes.add(GET, "v1/sagas/*", LIST, finding::sagas);
-    routes.add(GET, "v1/indexes/*/*", LIST, new IndexRoutes(core, views::catalog)::lookUp);
+    IndexRoutes indexes = new IndexRoutes(core, views::catalog);
+    routes.add(GET, "v1/indexes/*/*", LIST, indexes::lookUp);
+    routes.add(GET, "v1/indexes/*/*/totals", LIST, indexes::totals);
     routes.add(GET, "v1/changes/*", LIST, in -> changes(finding, views, in));
     routes.add(GET, "v1/token", TOKEN, in -> now(describe(in.caller)));
     routes.add(GET, "v1/openapi.json", TOKEN, in -> later(loop, views::openApi));

@@ -51,7 +51,7 @@ abstract class ApiFixture {
       new Catalog(
           App.named("bank")
               .object("wallet", new Purse(0))
-              .index(Index.of(Purse.class, "overdrawn").whereBelow("cents", 0)));
+              .index(Index.of(Purse.class, "overdrawn").whereBelow("cents", 0).counting()));
 
   volatile Function<Request, Response> core = request -> Response.ok(request.body());
 

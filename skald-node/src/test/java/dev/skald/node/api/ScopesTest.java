@@ -74,6 +74,7 @@ class ScopesTest extends ApiFixture {
       GET /v1/objects/wallet                  | warehouse auditor
       GET /v1/changes/wallet                  | auditor
       GET /v1/indexes/wallet/overdrawn        | warehouse auditor
+      GET /v1/indexes/wallet/overdrawn/totals | warehouse auditor
       GET /v1/objects/customer                |
       GET /v1/changes/customer                |
       GET /v1/changes/checkout                |
