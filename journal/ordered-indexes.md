@@ -1,0 +1,44 @@
+# Lists for support staff
+
+## Problem
+
+A trial's index of orders gave 409 for 65 s during a deploy that changed one action. Its newest 20 orders took a read of 1,265 rows, its sums took sixteen hand-made counters,
+and stuck checkouts could not be indexed. Only the chosen designs were built; the others were rejected on paper.
+
+## Keeping an index through a deploy
+
+Terms came from decoded records, so [any new code might change them](bugs/mended-migration-leaves-index-wrong.md), and every deploy checked every owner.
+
+| option | against |
+| --- | --- |
+| Answer during the check, with a flag | It leaves out matches, and few callers would read the flag. |
+| Look at the bytecode of constructors and accessors | Most records check or copy a field, so they would gain nothing. |
+| Store each migrated state during the fill | A mended migration could never take effect. |
+| Read the fields from the stored JSON | A row may be shown otherwise than it is filed, if a constructor has since changed. We chose this. |
+
+An index's *seal* hashes its definition and all else that such a reading needs: the number of migrations, and each field's stored name, `@Added` value and initial value.
+A new build keeps an index that its shard had checked under the same seal, and tells no other shard anything. Seals are per index, so adding one leaves the others alone.
+
+A value that needs a migration has no stored field to read. Code files it, and its shard then drops the seal, so the next build checks that index as before.
+**So a type with old, unwritten objects still loses its indexes at each deploy.** Noting those owners, and checking only them, would shorten that wait but could not remove it.
+
+`IndexPropertyTest` used to vary constructors and accessors, and expected look-ups to follow them. That is no longer the rule, so it varies the rest, and `IndexTest` checks that they have no effect.
+
+## Order
+
+Storage scans only forwards, through recent changes, sorted runs and RocksDB. A reverse scan in each was the larger change, so an ordered index has a second entry with every byte mirrored.
+That doubles its messages and rows. Both are ordinary entries, whose "key" begins with the rank, so shards that hold them needed no change. A rank is a sign, an exponent and digits.
+One spelling serves whole numbers, decimals and times, so none is squeezed into 64 bits.
+
+An owner confirms the rank as well as the term. Otherwise a row whose old entry was not yet removed would be listed twice, or out of order.
+
+## Totals
+
+Each of a term's eight buckets keeps a count and a sum, in the batch that changes the entry. The entry records its amount. Plain deltas would be smaller, but after a lost node
+owners post again and stale entries are swept, and both must leave the total right. Totals are not confirmed by owners, so they lag as entries do.
+A total over a range would need a tree of partial sums, and was not built.
+
+## Steps
+
+A reply to one of several parallel branches skips the saga's full save, yet can change the step that it shows. That path now tells the index, but only if one reads steps.
+`stalled` is what the saga's row records. The waits after a restore are worked out when asked for, so no write would tell an index of them.
