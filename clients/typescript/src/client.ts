@@ -175,7 +175,7 @@ export class Client {
     values: readonly IndexValue[],
   ): Promise<IndexTotals> {
     const path = pathOf("indexes", "$saga" in type ? type.$saga : type.$object, index);
-    const query = new URLSearchParams(values.map((value) => ["value", String(value)]));
+    const query = new URLSearchParams({ value: values.map(String) });
     const { count, sum = 0 } = await this.#get(`${path}/totals?${query.toString()}`, "count");
     return { count: Number(stringify(count)), sum: BigInt(stringify(sum)) };
   }

@@ -110,7 +110,13 @@ class Client:
         return IndexPage(found, page.next)
 
     def find_sagas(
-        self, saga: Saga[Any, Any], index: str, *values: Value, cursor: str = "", limit: int = 100, within: Range = WHOLE
+        self,
+        saga: Saga[Any, Any],
+        index: str,
+        *values: Value,
+        cursor: str = "",
+        limit: int = 100,
+        within: Range = WHOLE,
     ) -> IndexPage[SagaStatus]:
         """As `find`, for an index of sagas."""
         page = self._get(lookup_path(saga._name, index, values, cursor, limit, within), FoundSagas)

@@ -2,6 +2,7 @@ package dev.skald.simulation.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.testkit.cluster.Node;
 import dev.skald.api.Index;
 import dev.skald.core.index.Lookup;
 import dev.skald.core.index.Totals;
@@ -89,6 +90,10 @@ public final class IndexLoad implements Load {
     Map<String, List<JsonNode>> scans = new HashMap<>();
     for (Probe probe : Indexes.PROBES) {
       String order = probe.index().order();
+      if ((!order.isEmpty() || probe.index().counted())
+          && cluster.nodes().stream().noneMatch(Node::writesNewestFormat)) {
+        continue; // It waits for the end of the release's roll, and must have no entries yet.
+      }
       List<JsonNode> expected =
           scans.computeIfAbsent(probe.type(), this::scan).stream()
               .filter(probe.wanted())
