@@ -94,6 +94,9 @@ def look_up(api):
         until(lambda path=path, field=field: api.node.request("GET", path).json().get(field))
         assert api.ask(f"{owner}.find.{index}", 200, value=[value], state="true")[field]
         api.ask(f"{owner}.find.{index}", 400, value=[value, value])
+    until(lambda: api.node.request("GET", "/v1/indexes/purse/richest/totals").json().get("count"))
+    assert api.ask("purse.find.richest", 200, reverse="true", **{"from": "77"})["objects"]
+    assert api.ask("purse.totals.richest", 200)["sum"]
 
 
 def call_objects(api):

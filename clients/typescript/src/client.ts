@@ -5,7 +5,7 @@ import { type Call, type CallOptions, prepare } from "./call.js";
 import { Doubts, failureOfRead } from "./doubts.js";
 import { Refusal, SkaldError, UnreadableAnswer } from "./errors.js";
 import type { Change, Ended, FeedPage } from "./feed.js";
-import { isRecord, type Json, parse, stringify } from "./json.js";
+import { digitsOf, isRecord, type Json, parse, stringify } from "./json.js";
 import type { HttpRequest } from "./node.js";
 import type { Answering, Handler, ObjectType, Saga, Signal } from "./operations.js";
 import { bodyOf, currentTrace, pathOf } from "./request.js";
@@ -176,8 +176,8 @@ export class Client {
   ): Promise<IndexTotals> {
     const path = pathOf("indexes", "$saga" in type ? type.$saga : type.$object, index);
     const query = new URLSearchParams({ value: values.map(String) });
-    const { count, sum = 0 } = await this.#get(`${path}/totals?${query.toString()}`, "count");
-    return { count: Number(stringify(count)), sum: BigInt(stringify(sum)) };
+    const { count, sum } = await this.#get(`${path}/totals?${query.toString()}`, "count");
+    return { count: Number(digitsOf(count)), sum: BigInt(digitsOf(sum) ?? 0) };
   }
 
   /** A cursor for each shard, at that time or the present. It fails with 410 if later entries may have expired. */

@@ -289,7 +289,7 @@ class IndexFaultsTest {
     List<Card> cards = client.states("card", keys, Card.class);
     List<String> bySize =
         keys.stream()
-            .sorted(Comparator.comparing(key -> cards.get(keys.indexOf(key)).size()))
+            .sorted(Comparator.comparingInt(key -> cards.get(keys.indexOf(key)).size()))
             .toList();
     Lookup.Question largest =
         new Lookup.Question(

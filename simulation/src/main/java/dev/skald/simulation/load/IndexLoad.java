@@ -2,7 +2,6 @@ package dev.skald.simulation.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.testkit.cluster.Node;
 import dev.skald.api.Index;
 import dev.skald.core.index.Lookup;
 import dev.skald.core.index.Totals;
@@ -19,6 +18,7 @@ import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Indexes;
 import dev.skald.simulation.lab.Indexes.Probe;
 import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
 import java.time.Duration;
 import java.util.ArrayList;
