@@ -175,7 +175,8 @@ export class Client {
     values: readonly IndexValue[],
   ): Promise<IndexTotals> {
     const path = pathOf("indexes", "$saga" in type ? type.$saga : type.$object, index);
-    const query = new URLSearchParams({ value: values.map(String) });
+    const query = new URLSearchParams();
+    for (const value of values) query.append("value", String(value));
     const { count, sum } = await this.#get(`${path}/totals?${query.toString()}`, "count");
     return { count: Number(digitsOf(count)), sum: BigInt(digitsOf(sum) ?? 0) };
   }
