@@ -53,3 +53,8 @@ A large answer used to be read by its action before the next was loaded from the
 
 A test of silent deaths failed once during this work. A connection had died with the others while it was being opened, and the pool then waited 10 s for it, since on HTTP/2 it opens one at a time.
 After a time-out it now opens another.
+
+## An independent tester's review
+
+`client-loops-meet-odd-http2` keeps hundreds of calls open to Node.js's server. That refuses and resets streams, sends GOAWAY, drops connections, shuts its windows, and answers early, in part or with megabytes.
+The node is paused for up to 11 s. All 11,708 orders completed with their own whole answers, under one key each. In another run, all four loops were seen to hold connections to the provider.

@@ -68,3 +68,8 @@ We did not leave out all bulk work, since schedules that keep up are real load.
 
 Scanning timers is 2 to 3 µs, most of it inside RocksDB's iterator. Each firing leaves two tombstones, an object and a journal entry on three replicas. Timers in blocks, with lazy cancellation, would
 save both the scan and a tombstone, but would have to order and erase what a block holds.
+
+## An independent tester's review
+
+In `keys-through-roll-and-restore`, each of 43,600 calls set a reminder on one of 3,000 objects, and a few had slow handlers. All fired once and in order, through the roll from 0.5.0, splits, kills and a restore.
+The fuller caches were judged only by reading: their sum is the same tenth of the heap, which a node that led every shard could already fill.

@@ -74,3 +74,15 @@ In a profile at 45,000 a second, the links and the key's regular expression took
 
 We took the 40% for the cost of storing keys. But ignoring a key also skips its two digests, its look-up, and a third of the batch's bytes, and a real design keeps all of those.
 We also expected 0.2 µs a key from the store, and got 0.7. A third of it is compressing and writing the blocks, a third is merging, and a sixth is the filter in memory.
+
+## An independent tester's review
+
+We found no fault.
+
+| what was tried | how |
+| --- | --- |
+| Repeats, other bodies and a sink's replays | `keys-through-roll-and-restore`: about 40,000 calls, through the roll from 0.5.0, splits, kills, empty disks and a restore |
+| Death in a checkpoint, a merge or a window's drop | One store was killed 77 times in 2,059 checkpoints' worth of entries, beside a reader and the eraser, while its keys' lifetime went up and down. No sampled key was lost. |
+| Erasure | With a retention of 8 s, keys and answers had left every file of three nodes 15 s after the last call, also after a split and a kill. After an outage of 36 s it took 52 s, since a [gap](suspended-leaders.md#the-last-two-cases) keeps its window. |
+
+A disk that really fills during a merge was not tried. `FileFaultsTest` fails a merge's file operations.

@@ -66,3 +66,18 @@ One of 1,147 fresh seeds, 640000948, ran out of events. A clock that was a day f
 The planted bugs `not-sent-clears-doubt` and `late-read-is-heard` show that it can fail.
 
 `RealLibrariesTest` runs the manual's recipes on a real node, with `stripe-java` 35.0.0 and PostgreSQL 15. No real provider was tried, and nor was gRPC.
+
+## An independent tester's review
+
+**The property came too late for an ordinary program.** The JDK reads it when `HttpURLConnection` is first used. A `main` that asked its provider for its account, before it started its node, therefore kept the resend.
+In `reads-and-outages-through-faults`, 10 of 1,307 sales ended `compensated` with the card charged. The flag is now on every command line that `skald` makes, and `skald upgrade` adds it to an older one. None of 1,401 and of 1,674 was then wrong.
+
+**The property covers only POST.** With it set, a PUT and a DELETE were still resent, and reported as refused connections. The JDK has no switch for those, so the manual forbids `NotSent` there.
+We did not tell a resend by its stack trace, which would be a guess about another library's insides.
+
+Reads held: through splits, kills, a deploy and a restore, with each finding of `resolve`, and with one that came after the default. Two things may surprise:
+
+- A restore gives a waiting saga five minutes more, and that holds for a read with a default too. So the read may get the answer that the lost cluster had.
+- `skald upgrade` refuses to drop a read's action while an abandoned attempt is in flight.
+
+Seed 4011296250273 had failed just before the lab's long waits were added. It passes with them, also when the operator retries the read every second.

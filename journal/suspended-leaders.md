@@ -122,3 +122,6 @@ We also noted a gap whenever the machine had slept, though its wall clock had th
 **Gaps hid two planted bugs,** since they also make up for an entry that is not withdrawn. Those tests now run in format 5. Once that format is no longer written, the first three rules would only keep dates true, and could go.
 
 `SuspendedStartTest`'s open case now passes, with cases for keys, a short suspension and an idle leader. `TimeInOutagesTest` gives its call a key, since a dropped turn is answered as at a change of leader.
+
+**Sending an entry ahead of its check cost an election after each sleep,** while a peer was down and the two clocks disagreed. An independent tester traced two failures of `UnknownChargeTest` to that: the shard changed leaders twice, and lost the stopwatch of a call.
+A leader whose own wall clock shows that it has slept now makes the round trip first, until it has heard a peer.

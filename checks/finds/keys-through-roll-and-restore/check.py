@@ -34,16 +34,20 @@ def record_key():
     return f"kafka:topic:0:{random.getrandbits(60)}:1:add:{SINKS[0]}::call"
 
 
+def is_record(call):
+    return call["idempotencyKey"].startswith("kafka:")
+
+
 def repeat(firsts):
-    """Half of the records come again through a sink of another name."""
+    """Half of the records come again through a sink of another name. A sink is told only that its record was applied."""
     sink = random.choice(SINKS)
     firsts = [
         (call | {"idempotencyKey": call["idempotencyKey"].replace(SINKS[0], sink)}, first) for call, first in firsts
     ]
     for (call, first), again in zip(firsts, send([call for call, _ in firsts])):
-        if again != first:
+        if again != first and not (is_record(call) and again[0] == 200):
             wrong.append(f"{call['idempotencyKey']} got {str(again)[:60]} after {str(first)[:60]}")
-    others = [call | {"body": call["body"] | {"text": "other"}} for call, _ in firsts[:10]]
+    others = [call | {"body": call["body"] | {"text": "other"}} for call, _ in firsts[:20] if not is_record(call)]
     wrong.extend(f"another body got {status}" for status, _ in send(others) if status != 409)
     repeats[0] += len(firsts)
 

@@ -70,7 +70,7 @@ def audit(when, restored=False):
         net = effects.count(("/charge", sale)) - effects.count(("/refund", sale))
         completed = end["status"] == "completed"
         excused = restored and (sale in listed or end["status"] == 404)
-        results = (-1, 7) if sales[sale]["first"] in ("quick", "near") or sale in resolved else (-1,)
+        results = (-1, 7) if sales[sale]["first"] in ("quick", "near") or sale in resolved or restored else (-1,)
         if end["status"] not in ("completed", "compensated", 404) or end.get("reason") == "WRONG":
             wrong.append((sale, end))
         elif (net != completed and not excused) or (completed and end["result"] not in results):
@@ -107,7 +107,7 @@ audit("before the restore")
 lose_and_restore(c, backup)
 operate(c, "release-calls", "--same-course", "--despite-changes")
 for sale in c.listing("running"):  # Each has five minutes more.
-    if sales[sale["id"]]["second"] != "quick":
+    if {"hung", "down", "late"} & set(sales[sale["id"]].values()):
         c.ask("POST", f"/v1/sagas/sale/{sale['id']}/cancel")
     c.ask("POST", f"/v1/sagas/sale/{sale['id']}/signals/rest", True)
 audit("after the restore", restored=True)
