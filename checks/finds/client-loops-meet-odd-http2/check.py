@@ -7,6 +7,7 @@ import random
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from harness import BASE, HERE, JDK, PROCS, TMP, Cluster, Offer, javac, need, until, verdict
 from operating import errors
 
@@ -40,11 +41,8 @@ keys = collections.defaultdict(set)
 for _, ref, key in (line for line in ledger if line[0] == "applied"):
     keys[ref].add(key)
 need(len(orders) > 3000, "too few orders began")
-wrong = [
-    (ref, end, keys[ref])
-    for ref in orders
-    if (end := c.saga("order/" + ref)).get("result") != "paid" or len(keys[ref]) != 1
-]
+ends = dict(zip(orders, ThreadPoolExecutor(32).map(lambda ref: c.saga("order/" + ref), orders)))
+wrong = [(ref, end, keys[ref]) for ref, end in ends.items() if end.get("result") != "paid" or len(keys[ref]) != 1]
 verdict(
     not wrong and not errors(c),
     f"{len(orders)} orders on {ledger.count(['connection'])} connections; {len(wrong)} wrong: {wrong[:4]} {errors(c)[:3]}",
