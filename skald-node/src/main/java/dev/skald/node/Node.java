@@ -8,6 +8,7 @@ import dev.skald.model.catalog.Catalog;
 import dev.skald.node.api.Api;
 import dev.skald.node.api.Core;
 import dev.skald.node.api.Guard;
+import dev.skald.node.api.Watching;
 import dev.skald.node.backup.ApplicationCode;
 import dev.skald.node.backup.Backups;
 import dev.skald.node.backup.Peers;
@@ -191,7 +192,7 @@ final class Node {
     cleanUp.push(backups::close);
     HttpServer.Limits limits =
         HttpServer.Limits.of(http.maxConnections(), config.memory().requests(), http.idleTimeout());
-    Semaphore watchers = new Semaphore(limits.watchers());
+    Watching watching = new Watching(new Semaphore(limits.watchers()), http.origins());
     server =
         new HttpServer(
             httpShares(clientLoops),
@@ -204,7 +205,7 @@ final class Node {
                     clusterMap::topology,
                     guard,
                     webhooks,
-                    watchers,
+                    watching,
                     metrics.requests()),
             clientTls,
             limits);

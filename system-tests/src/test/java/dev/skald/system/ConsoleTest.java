@@ -4,15 +4,11 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static dev.skald.tidewell.Checkout.SAGA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.abort;
 
-import com.microsoft.playwright.Browser;
-import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Mouse;
 import com.microsoft.playwright.Page;
-import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.BoundingBox;
@@ -22,7 +18,6 @@ import dev.skald.tidewell.Checkout;
 import dev.skald.tidewell.Customer;
 import dev.skald.tidewell.Stock;
 import dev.skald.tidewell.Wallet;
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -63,8 +58,7 @@ class ConsoleTest {
 
   @TempDir static Path dir;
   private static Shop shop;
-  private static Playwright playwright;
-  private static Browser browser;
+  private static Chromium chromium;
 
   private final List<String> problems = new ArrayList<>();
 
@@ -75,35 +69,10 @@ class ConsoleTest {
 
   @BeforeAll
   static void up() throws Exception {
-    Path chromium = findChromium();
-    playwright =
-        Playwright.create(
-            new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")));
-    browser =
-        playwright
-            .chromium()
-            .launch(
-                new BrowserType.LaunchOptions()
-                    .setExecutablePath(chromium)
-                    .setArgs(
-                        List.of(
-                            "--disable-gpu", "--disable-quic", "--disable-background-networking")));
+    chromium = Chromium.launch();
     PlaywrightAssertions.setDefaultAssertionTimeout((double) WAIT.toMillis());
     shop = Shop.up(dir, "--app", "customerIndex=true");
     shop.client().send(new Stock.Restock(10), MARKUP);
-  }
-
-  private static Path findChromium() {
-    String skipped = "SKIPPED: the console's browser tests need chromium on the PATH";
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .map(folder -> Path.of(folder, "chromium"))
-        .filter(Files::isExecutable)
-        .findFirst()
-        .orElseGet(
-            () -> {
-              System.err.println(skipped);
-              return abort(skipped);
-            });
   }
 
   @AfterAll
@@ -111,14 +80,14 @@ class ConsoleTest {
     if (shop != null) {
       shop.close();
     }
-    if (playwright != null) {
-      playwright.close();
+    if (chromium != null) {
+      chromium.close();
     }
   }
 
   @BeforeEach
   void open() {
-    page = browser.newPage();
+    page = chromium.browser().newPage();
     page.onPageError(problems::add);
     page.onConsoleMessage(
         message -> {

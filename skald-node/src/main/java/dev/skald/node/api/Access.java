@@ -11,6 +11,8 @@ enum Access {
   /** Any of the cluster's tokens. */
   TOKEN,
   READ,
+  /** The route checks for itself, since it also takes a token for one key. */
+  WATCH,
   JOURNAL,
   LIST,
   /** An object's collections, which an export needs as well. */
@@ -33,7 +35,7 @@ enum Access {
 
   void check(Caller caller, Incoming in) throws Rejection {
     switch (this) {
-      case ANYONE, TOKEN -> {}
+      case ANYONE, TOKEN, WATCH -> {}
       case READ -> require(caller, Verb.READ, in.segment(TYPE_AT), "");
       case JOURNAL -> require(caller, Verb.JOURNAL, in.segment(TYPE_AT), "");
       case LIST -> require(caller, Verb.LIST, in.segment(TYPE_AT), "");

@@ -31,6 +31,7 @@ import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.RequestHead;
 import dev.skald.node.http.Router;
+import dev.skald.node.http.Streaming;
 import dev.skald.node.http.WebSocket;
 import dev.skald.node.monitor.RequestMeters;
 import dev.skald.node.monitor.RequestMeters.Kind;
@@ -42,7 +43,6 @@ import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -70,7 +70,7 @@ public final class Api implements Router {
       Supplier<Topology> topology,
       Guard guard,
       Webhooks webhooks,
-      Semaphore watchers,
+      Watching watching,
       RequestMeters meters) {
     this.loop = loop;
     this.core = core;
@@ -114,7 +114,7 @@ public final class Api implements Router {
     routes.add(GET, "v1/openapi.json", TOKEN, in -> later(loop, views::openApi));
     routes.add(GET, "v1/routes", TOKEN, in -> now(views.routes(in.parameter("known"))));
 
-    new WatchRoutes(core, watchers).addTo(routes);
+    new WatchRoutes(core, guard, watching).addTo(routes);
     new HealthRoutes(views, loop).addTo(routes);
     routes.add(
         GET, "", ANYONE, in -> now(new Answer(302, new byte[0], Map.of("location", "/console"))));
@@ -131,7 +131,7 @@ public final class Api implements Router {
     HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
     for (RouteTable.Entry entry : routes.entries) {
       if (entry.method().equals(method) && entry.matches(in.segments)) {
-        if (entry.access() != ANYONE) {
+        if (entry.access() != ANYONE && entry.access() != Access.WATCH) {
           in.caller = guard.authenticate(head);
           entry.access().check(in.caller, in);
         }
@@ -176,8 +176,8 @@ public final class Api implements Router {
   }
 
   private Action timed(Kind kind, Action action) {
-    if (action instanceof WebSocket.Upgrade) {
-      return action; // Each request on it is timed by itself.
+    if (action instanceof WebSocket.Upgrade || action instanceof Streaming) {
+      return action; // How long it lasts says nothing about the node.
     }
     return (body, done) -> {
       long start = System.nanoTime();

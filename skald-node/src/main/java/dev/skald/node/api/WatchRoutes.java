@@ -1,46 +1,166 @@
 package dev.skald.node.api;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCEPT;
+import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.OPTIONS;
+import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import dev.skald.core.request.Request;
+import dev.skald.model.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.Router.Action;
+import dev.skald.node.http.Streaming;
+import dev.skald.node.security.WatchToken;
+import io.netty.util.AsciiString;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.Map;
+import java.util.function.Consumer;
 
-/** The routes that wait for one object or saga to change. */
+/** The routes that wait for one object or saga to change. Only these are open to browsers. */
 final class WatchRoutes {
-  private final Core core;
-  private final Semaphore places;
+  private static final int DEFAULT_TOKEN_SECONDS = 900;
+  private static final int MOST_TOKEN_SECONDS = 3600;
+  private static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
+  private static final Answer FULL =
+      Answer.problem(429, "This node has as many watchers as it can hold");
+  private static final Answer PREFLIGHT =
+      new Answer(
+          200,
+          Bytes.EMPTY,
+          Map.of(
+              "access-control-allow-headers", "prefer, last-event-id",
+              "access-control-max-age", "3600"));
 
-  /** All of a node's loops share the {@code places} for watchers. */
-  WatchRoutes(Core core, Semaphore places) {
+  private final Core core;
+  private final Guard guard;
+  private final Watching watching;
+
+  WatchRoutes(Core core, Guard guard, Watching watching) {
     this.core = core;
-    this.places = places;
+    this.guard = guard;
+    this.watching = watching;
   }
 
   void addTo(RouteTable routes) {
-    routes.add(GET, "v1/objects/*/*/watch", Access.READ, in -> poll(in, false));
-    routes.add(GET, "v1/sagas/*/*/watch", Access.STATUS, in -> poll(in, true));
+    for (String pattern : List.of("v1/objects/*/*/watch", "v1/sagas/*/*/watch")) {
+      routes.add(GET, pattern, Access.WATCH, this::watch);
+      routes.add(OPTIONS, pattern, Access.ANYONE, this::preflight);
+    }
+    routes.add(POST, "v1/watch-tokens/*/*", Access.STATUS, WatchRoutes::issue);
   }
 
-  private Action poll(Incoming in, boolean saga) throws Rejection {
-    in.allowOnly("after");
-    Request watch =
-        new Request.Watch(
-            in.address(2), saga, in.parameter("after"), in.waitMillis(), in.caller.name());
+  private static Action issue(Incoming in) throws Rejection {
+    in.allowOnly("seconds");
+    long seconds =
+        in.hasParameter("seconds")
+            ? Incoming.wholeNumber(in.parameter("seconds"))
+            : DEFAULT_TOKEN_SECONDS;
+    if (seconds < 1 || seconds > MOST_TOKEN_SECONDS) {
+      throw new Rejection(400, "seconds must be from 1 to " + MOST_TOKEN_SECONDS);
+    }
+    long expiresAt = System.currentTimeMillis() + 1000 * seconds;
+    String token = WatchToken.issue(Guard.bearerOf(in.head), in.address(2), expiresAt).text();
+    return Actions.now(Answer.json(Map.of("token", token, "expiresAt", expiresAt)));
+  }
+
+  private Action preflight(Incoming in) throws Rejection {
+    if (!isFromListedOrigin(in)) {
+      throw new Rejection(403, "That origin is not in this node's http.origins");
+    }
+    return Actions.now(forBrowser(in, PREFLIGHT));
+  }
+
+  private Action watch(Incoming in) throws Rejection {
+    try {
+      authorize(in);
+      in.allowOnly("after", "token");
+      String accepted = String.join(",", in.head.headers().all(ACCEPT));
+      return in.head.method().equals(GET) && accepted.contains(EventStream.TYPE)
+          ? events(in)
+          : longPoll(in);
+    } catch (Rejection rejection) {
+      throw new Rejection(forBrowser(in, rejection.answer()));
+    }
+  }
+
+  private Action longPoll(Incoming in) throws Rejection {
+    String after = in.parameter("after");
+    int waitMillis = in.waitMillis();
     return (body, done) -> {
-      if (!places.tryAcquire()) {
-        throw new Rejection(429, "This node has as many watchers as it can hold");
+      if (!watching.places().tryAcquire()) {
+        throw new Rejection(forBrowser(in, FULL));
       }
-      core.submit(
-          List.of(watch),
-          in.hurried,
-          responses -> {
-            places.release();
-            done.accept(Answer.of(responses.getFirst()).with("cache-control", "no-store"));
+      ask(
+          in,
+          after,
+          waitMillis,
+          answer -> {
+            watching.places().release();
+            done.accept(forBrowser(in, answer));
           });
     };
+  }
+
+  private Action events(Incoming in) throws Rejection {
+    String resumed = in.head.headers().first(LAST_EVENT_ID);
+    String from = resumed != null ? resumed : in.parameter("after");
+    return new Streaming(
+        sink -> {
+          if (!watching.places().tryAcquire()) {
+            sink.accept(forBrowser(in, EventStream.refusal(FULL)));
+            return;
+          }
+          new EventStream(
+                  from,
+                  (after, waitMillis, done) -> ask(in, after, waitMillis, done),
+                  in.hurried,
+                  sink,
+                  answer -> forBrowser(in, answer),
+                  watching.places()::release)
+              .next();
+        });
+  }
+
+  /** A token that has expired or been revoked during the wait is shown nothing. */
+  private void ask(Incoming in, String after, int waitMillis, Consumer<Answer> done) {
+    core.submit(
+        List.of(new Request.Watch(in.address(2), isSaga(in), after, waitMillis, in.caller.name())),
+        in.hurried,
+        responses -> {
+          try {
+            authorize(in);
+          } catch (Rejection lapsed) {
+            done.accept(lapsed.answer());
+            return;
+          }
+          done.accept(Answer.of(responses.getFirst()));
+        });
+  }
+
+  private void authorize(Incoming in) throws Rejection {
+    in.caller =
+        in.hasParameter("token")
+            ? guard.issuerOf(in.parameter("token"), in.address(2))
+            : guard.authenticate(in.head);
+    (isSaga(in) ? Access.STATUS : Access.READ).check(in.caller, in);
+  }
+
+  private static boolean isSaga(Incoming in) {
+    return in.segment(1).equals("sagas");
+  }
+
+  private boolean isFromListedOrigin(Incoming in) {
+    String origin = in.head.headers().first(ORIGIN);
+    return origin != null && watching.origins().contains(origin);
+  }
+
+  private Answer forBrowser(Incoming in, Answer answer) {
+    Answer uncached = answer.with("cache-control", "no-store");
+    String origin = in.head.headers().first(ORIGIN);
+    return origin != null && isFromListedOrigin(in)
+        ? uncached.with("access-control-allow-origin", origin)
+        : uncached;
   }
 }

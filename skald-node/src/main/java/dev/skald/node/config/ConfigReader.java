@@ -224,7 +224,8 @@ final class ConfigReader {
         "clientTokens",
         "adminTokens",
         "maxConnections",
-        "idleTimeout");
+        "idleTimeout",
+        "origins");
     URI own = self.http();
     int port = own.getPort() >= 0 ? own.getPort() : own.getScheme().equals("https") ? 443 : 80;
     Endpoint listen =
@@ -253,7 +254,22 @@ final class ConfigReader {
         table.has("maxConnections")
             ? table.number("maxConnections", 1, 10_000_000)
             : Math.min(openFiles(50), tls ? memory.secureConnections() : Integer.MAX_VALUE),
-        table.duration("idleTimeout", HttpServer.Limits.IDLE_TIMEOUT, "1s"));
+        table.duration("idleTimeout", HttpServer.Limits.IDLE_TIMEOUT, "1s"),
+        origins(table));
+  }
+
+  /** Each is written as browsers send it, or it would never match. */
+  private static List<String> origins(ConfigTable table) {
+    List<String> origins = table.texts("origins");
+    for (String origin : origins) {
+      if (!origin.matches("https?://[a-z0-9.:\\[\\]-]+")
+          || origin.matches("https:.*:443|http:.*:80")) {
+        throw table.wrong(
+            "origins",
+            "must be like https://shop.example, in lower case, with no path, wildcard or default port");
+      }
+    }
+    return origins;
   }
 
   /** A share of the files that the process may have open. */

@@ -82,7 +82,8 @@ public record NodeConfig(
       Path clientTokens,
       Path adminTokens,
       int maxConnections,
-      Duration idleTimeout) {}
+      Duration idleTimeout,
+      List<String> origins) {}
 
   /** How the id of a {@linkplain #restored restored} cluster begins. */
   public static final String RESTORED_PREFIX = "skald-restored-";
@@ -268,7 +269,8 @@ public record NodeConfig(
             http.clientTokens,
             http.adminTokens,
             http.maxConnections,
-            http.idleTimeout),
+            http.idleTimeout,
+            http.origins),
         traces,
         backup,
         app,

@@ -11,7 +11,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
@@ -20,8 +23,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * One request and its answer. A rejected request is answered at once and its body is discarded. The
  * exchange ends when the body has been read and the answer written.
  */
-final class Exchange implements Consumer<Answer>, Runnable {
+final class Exchange implements Streaming.Sink, Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   private static final HttpHeadersFactory HEADERS =
@@ -64,6 +67,11 @@ final class Exchange implements Consumer<Answer>, Runnable {
   private boolean written;
   private boolean over;
   private boolean gone;
+
+  /** Whether a first part of the answer has gone out. */
+  private boolean inParts;
+
+  private boolean writingPart;
 
   Exchange(
       Connections connections,
@@ -143,10 +151,11 @@ final class Exchange implements Consumer<Answer>, Runnable {
   }
 
   void checkTime() {
-    if (running || connections.seconds - since <= connections.limits.transferSeconds()) {
+    if ((running && !writingPart)
+        || connections.seconds - since <= connections.limits.transferSeconds()) {
       return;
     }
-    if (answered) {
+    if (answered || inParts) {
       context.close();
     } else {
       keepAlive = false;
@@ -230,7 +239,11 @@ final class Exchange implements Consumer<Answer>, Runnable {
     body = Bytes.EMPTY;
     running = true;
     try {
-      action.run(whole, this);
+      if (action instanceof Streaming streaming) {
+        streaming.source().start(this);
+      } else {
+        action.run(whole, this);
+      }
     } catch (Rejection rejection) {
       reject(rejection);
     } catch (RuntimeException e) {
@@ -267,6 +280,41 @@ final class Exchange implements Consumer<Answer>, Runnable {
     }
   }
 
+  /** Over HTTP/1.1, such an answer ends with its connection. */
+  @Override
+  public void write(Answer part, Runnable next) {
+    int bytes = part.body().length;
+    if (answered || !connections.hasRoomForAnswer(client, bytes, held)) {
+      gone = true;
+      next.run();
+      return;
+    }
+    if (!inParts) {
+      inParts = true;
+      keepAlive = false;
+      context.write(
+          stream
+              ? new DefaultHttpResponse(
+                  HTTP_1_1, HttpResponseStatus.valueOf(part.status()), headersOf(part))
+              : Http1Answers.headOfParts(part));
+    }
+    writingPart = true;
+    since = connections.seconds;
+    account(bytes);
+    client.unwrittenBytes += bytes;
+    ByteBuf content = Unpooled.wrappedBuffer(part.body());
+    context
+        .writeAndFlush(stream ? new DefaultHttpContent(content) : content)
+        .addListener(
+            write -> {
+              writingPart = false;
+              gone |= !write.isSuccess();
+              account(answered ? 0 : -bytes);
+              client.unwrittenBytes -= bytes;
+              next.run();
+            });
+  }
+
   /** Takes the answer, which is written at the end of the round. */
   @Override
   public void accept(Answer given) {
@@ -280,6 +328,9 @@ final class Exchange implements Consumer<Answer>, Runnable {
     running = false;
     answered = true;
     since = connections.seconds;
+    if (inParts && answer.status() != 200) {
+      answer = new Answer(answer.status(), Bytes.EMPTY, Map.of()); // It is too late for an error.
+    }
     account(answer.body().length - held);
     unwritten = answer;
     client.unwrittenBytes += answer.body().length;
@@ -300,9 +351,11 @@ final class Exchange implements Consumer<Answer>, Runnable {
     String connection = !keepAlive ? "close" : oldVersion ? "keep-alive" : "";
     ChannelFuture write =
         context.writeAndFlush(
-            stream
-                ? forHttp2(answer)
-                : Http1Answers.encode(context.alloc(), answer, connection, headOnly));
+            inParts
+                ? lastPart(answer)
+                : stream
+                    ? forHttp2(answer)
+                    : Http1Answers.encode(context.alloc(), answer, connection, headOnly));
     if (write.isDone()) {
       wrote(write.isSuccess());
     } else {
@@ -310,11 +363,20 @@ final class Exchange implements Consumer<Answer>, Runnable {
     }
   }
 
-  private DefaultFullHttpResponse forHttp2(Answer answer) {
+  private Object lastPart(Answer answer) {
+    ByteBuf content = Unpooled.wrappedBuffer(answer.body());
+    return stream ? new DefaultLastHttpContent(content) : content;
+  }
+
+  private static HttpHeaders headersOf(Answer answer) {
     HttpHeaders headers = HEADERS.newHeaders();
     headers.add(CONTENT_TYPE, Answer.usualType(answer.status()));
-    headers.addInt(CONTENT_LENGTH, answer.body().length);
     answer.headers().forEach(headers::set);
+    return headers;
+  }
+
+  private DefaultFullHttpResponse forHttp2(Answer answer) {
+    HttpHeaders headers = headersOf(answer).addInt(CONTENT_LENGTH, answer.body().length);
     return new DefaultFullHttpResponse(
         HTTP_1_1,
         HttpResponseStatus.valueOf(answer.status()),

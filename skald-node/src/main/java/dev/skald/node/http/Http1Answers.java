@@ -43,8 +43,18 @@ final class Http1Answers {
     return headOnly ? out : Unpooled.wrappedBuffer(out, Unpooled.wrappedBuffer(body));
   }
 
+  /** The head of an answer that lasts until its connection closes. */
+  static ByteBuf headOfParts(Answer first) {
+    return Unpooled.wrappedBuffer(
+        bytes(lines(first.status(), first.headers(), "close") + "\r\n\r\n"));
+  }
+
   /** All that comes before the value of Content-Length. */
   private static byte[] head(int status, Map<String, String> headers, String connection) {
+    return bytes(lines(status, headers, connection) + "\r\ncontent-length: ");
+  }
+
+  private static String lines(int status, Map<String, String> headers, String connection) {
     StringBuilder text = new StringBuilder("HTTP/1.1 ").append(HttpResponseStatus.valueOf(status));
     if (!headers.containsKey("content-type")) {
       text.append("\r\ncontent-type: ").append(Answer.usualType(status));
@@ -53,7 +63,7 @@ final class Http1Answers {
     if (!connection.isEmpty()) {
       text.append("\r\nconnection: ").append(connection);
     }
-    return bytes(text.append("\r\ncontent-length: ").toString());
+    return text.toString();
   }
 
   private static void writeDecimal(ByteBuf out, int value) {

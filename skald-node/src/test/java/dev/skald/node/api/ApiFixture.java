@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 abstract class ApiFixture {
   static final String CLIENT = "client-0123456789abcdef";
+  static final String ORIGIN = "https://shop.example";
   static final String ADMIN = "admin-0123456789abcdef";
 
   @TempDir Path dir;
@@ -137,7 +138,7 @@ abstract class ApiFixture {
                     () -> Topology.even(1, 40),
                     guard,
                     webhooks,
-                    watchers,
+                    new Watching(watchers, List.of(ORIGIN)),
                     meters),
             tls,
             limits);

@@ -1,0 +1,147 @@
+package dev.skald.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
+import dev.skald.node.http.HttpServer;
+import dev.skald.node.security.WatchToken;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Who may watch, and what a stream of events says. */
+class WatchRoutesTest extends ApiFixture {
+  private static final String SHOP = "shop-0123456789abcdef";
+  private static final String WATCH = "/v1/objects/wallet/c1/watch";
+  private static final String[] EVENTS = {"Accept", "text/event-stream"};
+
+  @BeforeEach
+  void start() throws IOException {
+    namedTokens = "[shop] read:wallet start:checkout " + SHOP + "\n";
+    start(HttpServer.Limits.of(100, 64 << 20), null);
+    core = request -> ok("{\"version\":\"a\"}");
+  }
+
+  @Test
+  void aWatchTokenOpensOnlyTheWatchOfItsKey() throws Exception {
+    String token = issue("wallet/c1");
+    assertThat(get(WATCH + "?token=" + token).statusCode()).isEqualTo(200);
+    assertThat(seen)
+        .containsExactly(new Request.Watch(new Address("wallet", "c1"), false, "", 0, "shop"));
+
+    String prolonged = token.replace("watch.", "watch.9");
+    assertThat(get(WATCH + "?token=" + prolonged).statusCode()).isEqualTo(401);
+    assertThat(get(WATCH + "?token=" + SHOP).statusCode()).isEqualTo(401);
+    assertThat(get(WATCH).statusCode()).isEqualTo(401);
+    assertThat(get("/v1/objects/wallet/c2/watch?token=" + token).statusCode()).isEqualTo(401);
+    assertThat(get("/v1/objects/wallet/c1?token=" + token).statusCode()).isEqualTo(401);
+    assertThat(ask("POST /v1/watch-tokens/wallet/c1", token, "").status()).isEqualTo(401);
+    assertThat(seen).hasSize(1);
+  }
+
+  @Test
+  void itHasNoMoreRightsThanItsIssuer() throws Exception {
+    assertThat(ask("POST /v1/watch-tokens/stock/s", SHOP, "").status()).isEqualTo(403);
+    assertThat(ask("GET /v1/objects/stock/s/watch", SHOP, "").status()).isEqualTo(403);
+    String token = issue("checkout/c");
+    assertThat(get("/v1/sagas/checkout/c/watch?token=" + token).statusCode()).isEqualTo(200);
+    assertThat(get("/v1/objects/checkout/c/watch?token=" + token).statusCode()).isEqualTo(403);
+  }
+
+  @Test
+  void itIsShortLived() throws Exception {
+    assertThat(ask("POST /v1/watch-tokens/wallet/c1?seconds=3601", SHOP, "").status())
+        .isEqualTo(400);
+    WatchToken old =
+        WatchToken.issue(SHOP, new Address("wallet", "c1"), System.currentTimeMillis());
+    assertThat(get(WATCH + "?token=" + old.text()).body()).contains("expired");
+  }
+
+  @Test
+  void onlyAListedOriginMayReadAnswersAndErrors() throws Exception {
+    for (String path : new String[] {WATCH, WATCH + "?token=" + issue("wallet/c1")}) {
+      assertThat(get(path, "Origin", ORIGIN).headers().firstValue("access-control-allow-origin"))
+          .hasValue(ORIGIN);
+      assertThat(
+              get(path, "Origin", ORIGIN + ".evil")
+                  .headers()
+                  .firstValue("access-control-allow-origin"))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void aStreamResumesAndShowsNothingOnceItsIssuerIsRevoked() throws Exception {
+    String token = issue("wallet/c1");
+    core =
+        request ->
+            switch (seen.size()) {
+              case 1 -> ok("{\"version\":\"a\"}");
+              case 2 -> ok("{\"state\":\n1,\"version\":\"b\"}");
+              default -> revokeShop();
+            };
+    String body = get(WATCH + "?token=" + token, EVENTS[0], EVENTS[1], "Last-Event-ID", "a").body();
+
+    assertThat(body)
+        .startsWith("retry: 1000\n:\n\nid: b\ndata: {\"state\": 1,\"version\":\"b\"}\n\n")
+        .contains("event: problem", "401")
+        .doesNotContain("secret");
+    assertThat(seen)
+        .extracting(each -> ((Request.Watch) each).after())
+        .containsExactly("a", "a", "b");
+    assertThat(watchers.availablePermits()).isEqualTo(2);
+  }
+
+  @Test
+  void aBrowserIsToldToComeBackOnlyIfThatMayHelp() throws Exception {
+    core = request -> Response.problem(ResultCode.UNKNOWN, "no leader");
+    assertThat(get(WATCH + "?token=" + issue("wallet/c1"), EVENTS).body())
+        .startsWith("retry: 1000\nevent: problem");
+    core = request -> Response.problem(ResultCode.NOT_FOUND, "no such type");
+    assertThat(get(WATCH + "?token=" + issue("wallet/c1"), EVENTS).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void aFullNodeRefusesAtOnce() throws Exception {
+    watchers.drainPermits();
+    assertThat(ask("GET " + WATCH, SHOP, "").status()).isEqualTo(429);
+    assertThat(get(WATCH + "?token=" + issue("wallet/c1"), EVENTS).body())
+        .contains("event: problem", "429");
+    assertThat(seen).isEmpty();
+  }
+
+  private Response revokeShop() {
+    try {
+      Files.writeString(dir.resolve("client"), CLIENT);
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+    guard.clients().reload();
+    return ok("{\"state\":\"secret\",\"version\":\"c\"}");
+  }
+
+  private String issue(String address) throws IOException {
+    String body = ask("POST /v1/watch-tokens/" + address, SHOP, "").body();
+    return Json.tree(body.getBytes(UTF_8)).path("token").asString();
+  }
+
+  private HttpResponse<String> get(String path, String... headers) throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(
+          (headers.length == 0 ? request : request.headers(headers)).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+}
