@@ -129,6 +129,7 @@ public class Driver {
         var seen = skald.watch(Notes.FILING, key, step.path("after").asString(), wait);
         yield List.of(phase(seen.value()), seen.skipped(), seen.version());
       }
+      case "watchToken" -> skald.watchToken(Notes.Purse.class, key, Duration.ofMinutes(1));
       case "journal" -> skald.journal(Notes.Notebook.class, key, JournalPage.NEWEST, 100).entries().size();
       default -> throw new AssertionError(step);
     };

@@ -103,6 +103,8 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
         case "watchSaga":
             now = skald.watch_saga(filing, key, step["after"], step["wait"])
             return [now.value.status, now.skipped, now.version]
+        case "watchToken":
+            return skald.watch_token(purse, key, 60)
         case "journal":
             return len(skald.journal(notebook, key).entries)
     raise AssertionError(step)

@@ -147,6 +147,8 @@ async function perform(step: Step): Promise<unknown> {
       const { value, skipped, version } = await skald.watchSaga(filing, key, step.after, step.wait * 1000);
       return [value.status, skipped, version];
     }
+    case "watchToken":
+      return skald.watchToken(purse, key, 60_000);
     case "journal":
       return (await skald.journal(notebook, key)).entries.length;
   }

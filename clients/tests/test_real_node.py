@@ -3,6 +3,7 @@
 import os
 import threading
 import time
+from urllib.parse import quote
 
 import pytest
 from cluster import until
@@ -90,6 +91,12 @@ def test_an_ordered_index_gives_a_range_in_reverse_and_its_totals(client, node, 
 
     until(lambda: own() == [f"{key} 2", f"{key} 1"])
     until(lambda: totals()[0] >= 4 and totals()[1] >= 4 * least)
+
+
+def test_a_watch_token_opens_only_its_key(client, node, key):
+    token = client.do("watchToken", key)
+    for watched, status in ((key, 200), ("another", 401)):
+        assert node.request("GET", f"/v1/objects/purse/{quote(watched, safe='')}/watch?token={token}").status == status
 
 
 def test_feeds_begin_at_a_past_time(client, node, key):

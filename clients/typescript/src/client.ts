@@ -11,7 +11,7 @@ import type { Answering, Handler, ObjectType, Saga, Signal } from "./operations.
 import { bodyOf, currentTrace, pathOf } from "./request.js";
 import { read } from "./shape.js";
 import { backoffMs, type ClientOptions, Transport } from "./transport.js";
-import { poll, type Watched } from "./watch.js";
+import { issueToken, poll, type Watched } from "./watch.js";
 
 /** The longest that a node is asked to hold an answer. It adds to the time that a silent node can cost. */
 const LONGEST_HOLD_SECONDS = 2;
@@ -251,6 +251,12 @@ export class Client {
   async watchSaga(saga: Saga<never>, id: string, after = "", waitMs = 30_000): Promise<Watched<SagaStatus>> {
     const seen = await poll(this.#transport, pathOf("sagas", saga.$saga, id), after, waitMs);
     return { ...seen, value: read(seen.value, "any") as SagaStatus };
+  }
+
+  /** A token with which a browser can watch only that object or saga, for up to an hour. */
+  async watchToken(type: ObjectType<unknown> | Saga<never>, key: string, lifeMs = 900_000): Promise<string> {
+    const name = "$saga" in type ? type.$saga : type.$object;
+    return issueToken(this.#transport, pathOf("watch-tokens", name, key), lifeMs);
   }
 
   /** Lets the attempts under way finish, makes no more, and closes the connections. */

@@ -6,7 +6,7 @@ import { stringify } from "./json.js";
 const MAX_KEY_BYTES = 512;
 const MAX_BODY_BYTES = 1 << 20;
 
-export function pathOf(kind: "objects" | "sagas" | "indexes", type: string, key: string): string {
+export function pathOf(kind: "objects" | "sagas" | "indexes" | "watch-tokens", type: string, key: string): string {
   if (typeof key !== "string" || !key || Buffer.byteLength(key) > MAX_KEY_BYTES || !key.isWellFormed()) {
     throw new RangeError(`A key or an id must have 1 to ${MAX_KEY_BYTES} bytes of valid Unicode`);
   }

@@ -32,3 +32,10 @@ export async function poll(
   if (typeof version !== "string") throw new SkaldError('The answer has no "version"', 502, false);
   return { value, version, skipped: skipped === true };
 }
+
+export async function issueToken(transport: Transport, path: string, lifeMs: number): Promise<string> {
+  const last = await transport.send({ method: "POST", path: `${path}?seconds=${Math.floor(lifeMs / 1000)}` });
+  if (!succeeded(last)) throw failureOfRead(last);
+  if (isRecord(last.body) && typeof last.body.token === "string") return last.body.token;
+  throw new SkaldError('The answer has no "token"', 502, false);
+}

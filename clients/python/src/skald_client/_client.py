@@ -20,7 +20,7 @@ from ._operations import ObjectType, Out, Saga, SignalValue, Start, read, typed
 from ._records import IndexPage, JournalPage, SagaStatus
 from ._request import Request, current_trace, path_of
 from ._transport import Transport, backoffs
-from ._watch import Watched, poll
+from ._watch import Watched, issue_token, poll
 
 T = TypeVar("T")
 
@@ -188,6 +188,10 @@ class Client:
     def watch_saga(self, saga: Saga[Any, Any], saga_id: str, after: str = "", wait: int = 30) -> Watched[SagaStatus]:
         """As `watch`, for the status of a saga that has started."""
         return poll(self._transport, path_of("sagas", saga._name, saga_id), after, wait, SagaStatus)
+
+    def watch_token(self, owner: ObjectType[Any] | Saga[Any, Any], key: str, life: int = 900) -> str:
+        """A token with which a browser can watch only that object or saga, for up to an hour."""
+        return issue_token(self._transport, path_of("watch-tokens", owner._name, key), life)
 
     def close(self) -> None:
         """Lets the attempts under way finish, makes no more, and closes the connections."""

@@ -36,6 +36,20 @@ class Place(msgspec.Struct):
     skipped: bool = False
 
 
+class Issued(msgspec.Struct):
+    token: str
+
+
+def issue_token(transport: Transport, path: str, life: int) -> str:
+    last = transport.send(Request("POST", f"{path}?{urlencode({'seconds': life})}"))
+    if not last.succeeded:
+        raise last.failure()
+    issued = decode_or_none(last.body, Issued)
+    if issued is None:
+        raise SkaldError("The answer has no token", 502, False)
+    return issued.token
+
+
 def poll(transport: Transport, path: str, after: str, wait: int, form: type[A]) -> Watched[A]:
     if not (isinstance(wait, int) and 0 <= wait <= LONGEST_WAIT):
         raise ValueError(f"A watch waits for 0 to {LONGEST_WAIT} whole seconds")

@@ -296,6 +296,22 @@ public final class AsyncClient {
         toSaga("GET", saga, id, "watch"), after, wait, json -> SagaStatus.read(json, false, types));
   }
 
+  public CompletableFuture<String> watchToken(Class<?> type, String key, Duration life) {
+    return watchToken(catalog.objectOf(type).name(), key, life);
+  }
+
+  public CompletableFuture<String> watchToken(Saga<?, ?> saga, String id, Duration life) {
+    return watchToken(saga.name(), id, life);
+  }
+
+  private CompletableFuture<String> watchToken(String type, String key, Duration life) {
+    Address.checkKey("A key or an id", key);
+    HttpCall call = HttpCall.of("POST", "v1", "watch-tokens", type, key).near(type, key);
+    return requests
+        .send(call.query("seconds", Long.toString(life.toSeconds())))
+        .thenApply(answer -> field(answer, "token").asString());
+  }
+
   private <T> CompletableFuture<Watched<T>> watch(
       HttpCall call, String after, Duration wait, Function<JsonNode, T> read) {
     if (wait.isNegative() || wait.compareTo(Duration.ofMinutes(1)) > 0) {

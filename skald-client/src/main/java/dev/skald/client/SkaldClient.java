@@ -208,6 +208,16 @@ public final class SkaldClient implements AutoCloseable {
     return read(() -> async.watch(saga, id, after, wait));
   }
 
+  /** A token with which a browser can watch only that object, for up to an hour. */
+  public String watchToken(Class<?> type, String key, Duration life) {
+    return read(() -> async.watchToken(type, key, life));
+  }
+
+  /** The same for a saga. */
+  public String watchToken(Saga<?, ?> saga, String id, Duration life) {
+    return read(() -> async.watchToken(saga, id, life));
+  }
+
   /** Starts a saga, once for each id, and returns when the start is durable. */
   public <I> SagaStatus start(Saga<I, ?> saga, String id, I input) {
     return write(() -> async.start(saga, id, input));
