@@ -78,6 +78,7 @@ Read these first. Every other entry follows, by subject.
 | [A cut with no global pause](timed-cut.md) | A shard that cuts by its own clocks need wait only for those. |
 | [The continuous archive](archive.md) | Segments whose bounds depend only on the log can be shipped by any leader, any number of times. |
 | [The feed from a past time](feed-from-a-time.md) | Dates need not rise, but a block's expiry proves that all before it are too early. |
+| [Watching one object or saga](watching.md) | A watch is a read that waits, and its version lets any leader say whether a state was passed over. |
 | [Backups in object storage](object-storage.md) | A bucket has no lock, but the numbers of the cuts can fence its deletes. |
 | [Webhooks stop inferring](declared-webhooks.md) | A margin that cost nothing for a search would have refused hours of payments. |
 | [Lifetimes and accounts](declared-services.md) | Silence can select the stall without stopping the node, and only a request in doubt need keep its credentials. |
