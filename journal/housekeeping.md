@@ -19,8 +19,8 @@ before it had handled the reply behind it. Its successor would then have had not
 So **a receipt for steps names the replies that go with it,** and counts only once those have been handled, in the same batch. If some have not arrived, the shard asks for them at the next tick. A new leader repeats its steps
 at once, so it asks within three ticks. Its question also tells the other end who leads now, which used to take that end's own failure detector 640 ms.
 
-A parcel that holds only such replies, or releases, is *patient*. It says so in one bit, from format 6 on. Its receipt may wait 4 s, a release waits 1 s for a parcel to go with, and neither is worth a commit.
-What has waited that long leaves among the next commit's outputs, and shares their writes. A release is still a numbered parcel in its step's lane, so it stays behind the step. Undos, their replies, events and bulk work are as prompt as before.
+A parcel that holds only such replies, or releases, is *patient*. It says so in one bit, from format 6 on. Its receipt may wait 4 s, and is worth no commit. A release at first waited 1 s for a parcel to go with, [which was a mistake](#an-independent-test).
+A receipt that has waited that long leaves among the next commit's outputs, and shares their writes. A release is still a numbered parcel in its step's lane, so it stays behind the step. Undos, their replies, events and bulk work are as prompt as before.
 
 **Nothing lingers on a quiet shard.** The waits apply only after 16 awaited commits with no lull of 200 ms. Otherwise a test, or a user's script, that deletes an object after one saga would wait a second for no gain.
 
@@ -42,7 +42,7 @@ Afterwards they numbered 72, 71 and 72, at 672, 707 and 623 ms. The longest wait
 
 ## What it costs
 
-- An object can't be deleted until its steps' keys are free, which on a busy shard is now up to a second after the saga's end. A release that is lost, with nothing behind it, is repeated after 5 s.
+- A release that is lost, with nothing behind it, is repeated after 5 s. Its object can't be deleted until then.
 - A new leader repeats all that was lingering, which among 600 shards is some hundreds of small parcels.
 
 ## What is left
@@ -61,3 +61,20 @@ Leaving out replication and the transport's acknowledgements, a checkout still s
 | The saga asks for its reply. | A new leader would have to find every saga that waits, spilled ones too. The unconfirmed step already is that list. |
 | A new leader announces itself to every shard. | The announcement can be lost too, and it does nothing for a lost reply. |
 | Counting replies owed for each channel. | A repeated step has no reply, a parked one has it late, and a split divides the count. |
+
+## An independent test
+
+**Waiting releases broke an everyday program.** On three real nodes with 150 other calls a second, a client deleted an object 300 ms after its saga had ended, and got 429 in 14 of 20 tries
+(`deletion-follows-saga-on-busy-shards`). An event that deleted would have been listed as stalled. These are the writes a second of each of 48 simulated hosts, at their share of the peak, in one seed.
+
+| a release waits | no routers | 3 routers |
+| --- | --- | --- |
+| 1 s, and then for a commit | 881 | 897 |
+| 40 ms, and then for a commit | 936 | 913 |
+| **A tick or two, as in 0.5.0** | 948 | 930 |
+
+The waits of checkouts were the same. Among 600 shards a second's wait finds even fewer rides, so the rule is gone, and the tables above predate that. The middle row can still wait 200 ms for its commit.
+A shard could also have asked for prompt releases once it had seen a deletion, but the first one under each leader would still be refused.
+
+**No reply needed the fallback.** Twelve sagas and 200 calls a second ran on three one-loop nodes, through two pauses of 3 s, two kills and a split. The slowest saga took 1.06 s, and every count was exact.
+By reading, one case is left to it: the saga's shard has split, the reply is for the upper half, and the receipt that says so is lost.

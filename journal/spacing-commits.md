@@ -72,3 +72,21 @@ What stands in the way is the cycle itself. Every 8 ms a host wakes to read its 
 would shrink it, and each millisecond of that adds about three to the median wait. The p99 on 600 poor hosts has no such room.
 
 We did not let batches wait longer when only events await them. A host's sagas bring it some 300 things a second, so few cycles have only events.
+
+## An independent test
+
+**A stuck disk does not hold up a one-loop node.** One of three had forty syncs of 60 ms, and then one of 5 s. It answered HTTP in 5 ms during the long one, the slowest call took 121 ms, and its threads did not grow.
+
+**Callers that wait for their answers pay for spacing.** Three nodes had one core each, on a crowded machine with a real disk. Each figure is one period of 2.5 s, unaudited, and such figures varied by up to a third between runs.
+
+| callers | 1 | 4 | 8 | 32 |
+| --- | --- | --- | --- | --- |
+| Calls a second, spaced | 377 | 878 | 1,650 | 4,172 |
+| Not spaced | 354 | 1,338 | 1,795 | 5,133 |
+| Nor synced on the loop | 350 | 1,312 | 2,141 | 5,994 |
+| One-step sagas a second, spaced | 248 | 544 | 844 | 2,735 |
+| Not spaced | 252 | 682 | 1,128 | 3,082 |
+| Nor synced on the loop | 245 | 720 | 1,385 | 3,547 |
+
+So from four callers on, the two together cost a quarter to two fifths, or 1 to 4 ms a request. One core counts as short from 15% busy, which a host of 600 needs. We did not mend it: a shard can't tell such callers from
+independent arrivals except by trying both ways in turn.
