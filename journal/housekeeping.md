@@ -20,7 +20,7 @@ So **a receipt for steps names the replies that go with it,** and counts only on
 at once, so it asks within three ticks. Its question also tells the other end who leads now, which used to take that end's own failure detector 640 ms.
 
 A parcel that holds only such replies, or releases, is *patient*. It says so in one bit, from format 6 on. Its receipt may wait 4 s, and is worth no commit. A release at first waited 1 s for a parcel to go with, [which was a mistake](#an-independent-test).
-A receipt that has waited that long leaves among the next commit's outputs, and shares their writes. A release is still a numbered parcel in its step's lane, so it stays behind the step. Undos, their replies, events and bulk work are as prompt as before.
+What has waited long enough leaves among the next commit's outputs, and shares their writes. A release is still a numbered parcel in its step's lane, so it stays behind the step. Undos, their replies, events and bulk work are as prompt as before.
 
 **Nothing lingers on a quiet shard.** The waits apply only after 16 awaited commits with no lull of 200 ms. Otherwise a test, or a user's script, that deletes an object after one saga would wait a second for no gain.
 
@@ -70,10 +70,14 @@ Leaving out replication and the transport's acknowledgements, a checkout still s
 | a release waits | no routers | 3 routers |
 | --- | --- | --- |
 | 1 s, and then for a commit | 881 | 897 |
-| 40 ms, and then for a commit | 936 | 913 |
-| **A tick or two, as in 0.5.0** | 948 | 930 |
+| **40 ms, and then for a commit** | 936 | 913 |
+| A tick or two, as in 0.5.0 | 948 | 930 |
 
-The waits of checkouts were the same. Among 600 shards a second's wait finds even fewer rides, so the rule is gone, and the tables above predate that. The middle row can still wait 200 ms for its commit.
+The waits of checkouts were the same. Among 600 shards a second's wait finds even fewer rides. The tables above predate this change.
+
+We first took the last row, in 0ce32650, since it needs no code and the middle one can wait 200 ms for its commit. But `BadNeighboursTest` then failed. Over eight seeds, its checkouts' p99 averaged 59, 59 and 64 ms
+for the three rows. That test's limit of 70 ms is near the edge with any of them: one, one and two of those seeds reach it.
+
 A shard could also have asked for prompt releases once it had seen a deletion, but the first one under each leader would still be refused.
 
 **No reply needed the fallback.** Twelve sagas and 200 calls a second ran on three one-loop nodes, through two pauses of 3 s, two kills and a split. The slowest saga took 1.06 s, and every count was exact.

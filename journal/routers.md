@@ -102,3 +102,11 @@ Hosts there also changed routers ten times a second in all, and fifty after one 
 - Failed dials back off, by up to 5 s in a cluster of 500, and a probe tries twelve strangers at most. A large cluster with no routers has not been founded since.
 - A router's death loses the frames that it held. Parcels are repeated after 400 ms, and a call with no idempotency key gets 503.
 - Hosts don't prefer a router of their own zone.
+
+## An independent test
+
+The history checker's three scenarios ran on four shared cores, with seed 61005, and found no wrong answer. The longest gap for a single fault was 1.6 s, for a pause. `routerchaos6` first failed
+"every probe is served after healing": one shard gave 429 for the last 7 s, while a build was using the same cores, and served as soon as the load ended. With the build out of the way it held.
+
+`routers-carry-large-calls` sends calls with no keys, of up to 900 KB, through two routers while a host and a router are paused and both routers are killed. None of 3,075 counted twice or was lost once answered.
+A router of 768 MiB held at most 443.

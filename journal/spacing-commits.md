@@ -90,3 +90,6 @@ We did not let batches wait longer when only events await them. A host's sagas b
 
 So from four callers on, the two together cost a quarter to two fifths, or 1 to 4 ms a request. One core counts as short from 15% busy, which a host of 600 needs. We did not mend it: a shard can't tell such callers from
 independent arrivals except by trying both ways in turn.
+
+**Gaps with one loop are no longer than they were.** `skald verify --set loops=1` met three kills and three restarts, with all its processes on four crowded cores and one seed. The build before this work missed the 2 s four times,
+with gaps of up to 4.5 s. This one missed three times and then twice, with gaps of up to 3.4 s. In the run that we kept, both misses came in the first 25 s, while the JVMs were cold. It has not been run on quiet cores.

@@ -56,6 +56,9 @@ final class Channel {
 
   private long committedAtLastTick;
 
+  /** Since when committed parcels have been waiting to go along with one that is due. */
+  private long lingeringSince;
+
   /** Those before this one need a prompt receipt. Any later ones are {@link Patience patient}. */
   private long prompt;
 
@@ -119,7 +122,7 @@ final class Channel {
     urgent = backlog.spec.lane() == Lane.URGENT ? backlog.next : 0;
     leader = new LeaderClient(leaders);
     circular = destination() == context.shard.id();
-    heardAt = context.loop.millis();
+    heardAt = lingeringSince = context.loop.millis();
     rewoundAt = heardAt - REWIND_GAP_MILLIS;
   }
 
@@ -150,6 +153,9 @@ final class Channel {
   }
 
   void startParcel() {
+    if (due == backlog.next) {
+      lingeringSince = context.slice.millis();
+    }
     backlogs.startParcel(backlog);
     fillingBatch = context.rows.batch();
     filledBytes = 0;
@@ -401,10 +407,24 @@ final class Channel {
       window = FIRST_WINDOW;
       rewind(backlog.confirmed, now);
     }
-    due = Math.max(due, committedAtLastTick);
+    if (prompt > due || !context.batch.flowing()) {
+      due = Math.max(due, committedAtLastTick);
+    }
     committedAtLastTick = committed;
     backlog.resident.trim();
     share.tick(now);
+  }
+
+  /** Says, once, that its releases have waited long enough for a parcel that is due. */
+  boolean takeLingered(long now) {
+    boolean over = due < committed && now - lingeringSince >= Patience.RELEASE_MILLIS;
+    lingeringSince = over ? now : lingeringSince;
+    return over;
+  }
+
+  /** Lets all that has committed leave. */
+  void stopLingering() {
+    due = Math.max(due, committed);
   }
 
   private void noteAnswers(long now) {

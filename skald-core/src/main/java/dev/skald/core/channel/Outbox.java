@@ -496,6 +496,13 @@ public final class Outbox {
     for (Channel channel : busy) {
       channel.tick(now);
       noteIfDue(channel);
+      if (channel.takeLingered(now)) {
+        context.batch.alongside(
+            () -> {
+              channel.stopLingering();
+              noteIfDue(channel);
+            });
+      }
       if (channel.silenceMillis(now) > SPILL_MILLIS) {
         channel.spill();
       }

@@ -3,8 +3,7 @@ package dev.skald.core.channel;
 import dev.skald.core.routing.Leaders;
 
 /**
- * How long receipts wait for other traffic, while their shard's commits are flowing. A release
- * itself waits only a tick or two, since its object can't be deleted meanwhile.
+ * How long housekeeping waits for other traffic, while its shard's commits are flowing.
  *
  * <p>A parcel is <i>patient</i> if it holds only releases of keys, and replies to the steps that
  * its receiver has just sent. Its sender does not watch for a receipt, since another notices any
@@ -12,6 +11,9 @@ import dev.skald.core.routing.Leaders;
  * and the steps stay unconfirmed, and are repeated, until the replies have been handled.
  */
 final class Patience {
+  /** A release then leaves with the next commit, since its object can't be deleted meanwhile. */
+  static final long RELEASE_MILLIS = 2 * Leaders.TICK_MILLIS;
+
   /** This is long enough for a reply's receipt to ride on the release of that step's key. */
   static final long RECEIPT_TICKS = 4000 / Leaders.TICK_MILLIS;
 

@@ -138,7 +138,7 @@ class PatienceTest {
   }
 
   @Test
-  void aReleaseThatNothingFollowsLeavesWithinTwoTicks() {
+  void aReleaseThatNothingFollowsLeavesAfterTwoTicksThoughCommitsFlow() {
     exchange(1);
     release(1);
     pass(2 * Leaders.TICK_MILLIS);
