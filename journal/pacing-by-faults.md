@@ -105,3 +105,15 @@ get few attempts each. Those that have failed six times, or for 10 s, now have a
 ## Cost
 
 A call now adds to a few counters. It used to read the clock, look its action up in a map, and update two rings. We did not measure the difference.
+
+## Chance at 48 calls a second
+
+`QuietShardsTest` lets a service fail for 6 s under 24 shards, and allows 96 calls in any second. An unrelated change shifted its random stream, and it saw 97. Over 29 seeds, five pass 96, and the worst has 104.
+In the six such seconds that we looked at, 62 to 80 calls were new, by chance. Each shard leaves room for its own new calls, but can't see that the others have many.
+
+| tried | result |
+| --- | --- |
+| `QUIET_ROOM` of 0.6, not 0.8 | The test's seed passes, but 4 of 32 fail, and the worst has 106. |
+| A backlog of retries begins a recovery, so that new calls wait too | The test's seed has 95, and three other seeds have 97 to 101. |
+
+Neither was kept, since each only moves the failure to other seeds. A bound needs one count for the whole cluster, as a declared limit has.
