@@ -63,9 +63,11 @@ class RegionsTest {
               () -> stage.cluster.topology().shards().stream().allMatch(s -> isLedFrom(s, 0)));
           assertThat(writers.failures()).isZero();
           assertThat(writers.takeLongestMillis()).isLessThan(1000);
-          assertThat(stage.client.ask(Request.cluster("home", "z1,z9", Bytes.EMPTY)).body())
-              .asString()
-              .contains("only these: z0, z1, z2");
+          for (String wrong : List.of("z1,z9", "")) {
+            assertThat(stage.client.ask(Request.cluster("home", wrong, Bytes.EMPTY)).body())
+                .asString()
+                .contains("only these: z0, z1, z2");
+          }
           writers.audit();
         });
   }

@@ -142,6 +142,31 @@ class TwoDeathsTest {
   }
 
   @Test
+  void askingForThreeCopiesDoesNotTurnTwoDeathsIntoAnOutage() {
+    for (int nodes : List.of(5, 7)) {
+      Stage.play(
+          layout(nodes, 5),
+          nodes,
+          stage -> {
+            Writers writers = new Writers(stage);
+            List<Integer> dead = stage.cluster.topology().shardOf(0).nodes().subList(0, 2);
+            dead.forEach(node -> stage.cluster.node(node).losePower());
+            assertThat(keep(stage, "3").status()).isEqualTo(200);
+            awaitCopies(stage, 3);
+            assertThat(stage.cluster.topology().shards())
+                .allSatisfy(shard -> assertThat(shard.nodes()).doesNotContainAnyElementsOf(dead));
+
+            stage.cluster.nodes().forEach(Node::start);
+            stage.world.awaitHealth();
+            assertThat(keep(stage, "5").status()).isEqualTo(200);
+            awaitCopies(stage, 5);
+            assertThat(writers.takeLongestMillis()).isLessThan(2000);
+            writers.audit();
+          });
+    }
+  }
+
+  @Test
   void otherNumbersTooFewNodesAndTheLastFormatAreRefused() {
     Stage.play(
         layout(4, 3),

@@ -152,7 +152,9 @@ record ClusterState(
     BitSet holders = holders();
     long silent =
         active.stream().filter(node -> !live.contains(node.id()) && holders.get(node.id())).count();
-    return silent > Math.max(copies / 2, active.size() / MASS_LOSS_DIVISOR);
+    // Groups of five that are to shrink still bear two deaths.
+    int borne = Math.max(copies, topology.copies()) / 2;
+    return silent > Math.max(borne, active.size() / MASS_LOSS_DIVISOR);
   }
 
   /** The nodes that hold any replica. */

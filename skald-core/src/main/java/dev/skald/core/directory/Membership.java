@@ -61,7 +61,8 @@ final class Membership {
       case "remove" -> set(name, State.LEAVING);
       case "activate" -> activate(name);
       case "replicas" -> redundancy.setCopies(name);
-      case "home" -> redundancy.setHome(name);
+      case "home" -> redundancy.setHome(List.of(name.split(",", -1)));
+      case "clear-home" -> redundancy.setHome(List.of());
       case "rebuild" -> rebuildSilent();
       case "lead-nothing" -> setLeadsNothing(name, true);
       case "lead" -> setLeadsNothing(name, false);

@@ -67,9 +67,8 @@ final class Redundancy {
     context.rows.put(KEY, new Stored(wanted));
   }
 
-  /** Takes zones with commas between them, or nothing to let every zone lead. */
-  void setHome(String order) throws Failure {
-    List<String> zones = order.isEmpty() ? List.of() : List.of(order.split(",", -1));
+  /** Takes the zones in order, or none to let every zone lead. */
+  void setHome(List<String> zones) throws Failure {
     List<NodeSpec> nodes = List.copyOf(metadata.nodes());
     String objection = NodeSpec.objectionToHome(zones, nodes);
     if (objection != null) {

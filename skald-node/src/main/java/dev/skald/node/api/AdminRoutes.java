@@ -46,7 +46,7 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
     routes.add(POST, "v1/admin/rebuild", ADMIN, in -> directory("rebuild", ""));
     routes.add(POST, "v1/admin/replicas/*", ADMIN, in -> directory("replicas", in.segment(3)));
     routes.add(POST, "v1/admin/home/*", ADMIN, in -> directory("home", in.segment(3)));
-    routes.add(POST, "v1/admin/clear-home", ADMIN, in -> directory("home", ""));
+    routes.add(POST, "v1/admin/clear-home", ADMIN, in -> directory("clear-home", ""));
     routes.add(POST, "v1/admin/shards/*/split", ADMIN, in -> directory("split", in.segment(3)));
     routes.add(
         POST,

@@ -72,7 +72,8 @@ public final class Reshaper {
 
   /** Asks for leaders to be at home in these zones, whatever comes of it. */
   public void moveHome(List<String> zones) {
-    send(Request.cluster("home", String.join(",", zones), Bytes.EMPTY), response -> {});
+    String verb = zones.isEmpty() ? "clear-home" : "home";
+    send(Request.cluster(verb, String.join(",", zones), Bytes.EMPTY), response -> {});
   }
 
   /**
