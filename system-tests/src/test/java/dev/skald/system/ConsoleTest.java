@@ -446,6 +446,22 @@ class ConsoleTest {
   }
 
   @Test
+  void theHomeAndAChangeInTheNumberOfCopiesShow() {
+    page.route(
+        "**/v1/admin/nodes",
+        route -> {
+          ObjectNode view = (ObjectNode) Json.tree(route.fetch().body());
+          view.put("replicas", 5).put("resizing", 7).putArray("home").add("a").add(MARKUP);
+          route.fulfill(new Route.FulfillOptions().setBody(view.toString()));
+        });
+    signIn("adminToken");
+    page.locator("a[href='#/shards']").click();
+
+    assertThat(part(".banner", "Going to 5 replicas")).containsText("7 shard(s)");
+    assertThat(part(".card", "Checkpointed")).containsText("at home in a, or else " + MARKUP);
+  }
+
+  @Test
   void aRecoveryShowsWithItsDeadlineAndTheCommandsThatEndIt() {
     page.route(
         "**/v1/admin/cluster*",

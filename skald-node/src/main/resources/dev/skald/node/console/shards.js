@@ -130,7 +130,7 @@ export function nodesCard(state, withActions = false) {
 }
 
 export function shardsPage(state) {
-  const { cluster } = state;
+  const { cluster, directory } = state;
   const replicas = ({ names, copies }) =>
     el("div.row", names.map((name) => {
       const copy = copies.find(({ node }) => node.name === name);
@@ -140,7 +140,7 @@ export function shardsPage(state) {
       const [tone, text] = copy ? condition(copy.node, copy.shard) : absence;
       return badge(tone === "accent" ? "plain" : tone, `${name} ${text}`);
     }));
-  const home = cluster.directory?.home?.length ? `. Leaders are at home in ${cluster.directory.home.join(", or else ")}` : "";
+  const home = directory?.home?.length ? `. Leaders are at home in ${directory.home.join(", or else ")}` : "";
   const fromLeader = (valueOf) => (row) => count(row.leader && valueOf(row.leader.shard));
   const lag = ({ copies }) => {
     const applied = copies.map(({ shard }) => shard.applied);
