@@ -60,8 +60,8 @@ final class Storm {
     group.badLuck = 0;
     mend();
     group.pass(5000);
-    // A larger group commits more in a storm, and the slowest replica applies 80 entries a second.
-    group.await(size == 3 ? 15_000 : 30_000, group::level);
+    // A larger group commits more, and a checkpoint at every entry may allow only 80 a second.
+    group.await(size > 3 && group.checkpointEvery == 1 ? 30_000 : 15_000, group::level);
     group.pass(1000);
     group.commit(3, 8);
     group.await(1000, group::level);
