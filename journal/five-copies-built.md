@@ -78,6 +78,30 @@ A commit of three copies sends the same frames as before. In the replication tes
 - **A backup asked the directory for the number of copies, which a cluster of one node refuses.** A test on real nodes found it, after the change had been merged.
 - **A 32 s gap in `fivechaos7` was no bug.** Two wiped nodes were still starting when a third died. They must hear that one, since it was not out.
 
+## What an independent tester found
+
+The guard, the quorums and the held entries were read against the rules, and nothing was found that loses a write. Three smaller bugs were mended:
+
+- **A shrink beside two dead nodes never began.** What counts as an outage went by the number of copies that was wanted, so asking for three made two deaths hold every rebuild. It now goes by the groups that exist too.
+- **`skald home ""` cleared the home,** as an unset variable in a script would.
+- **The console never showed the home.** No test had opened that page with one.
+
+On real nodes under audited work, these held: growth and backups behind a router, a backup with two nodes dead, two old disks at once, and the roll from 0.5.0.
+So did a shrink with two dead, growth beside a death, and `assume-lost` of two. `restart`, `upgrade` and `lead-nothing` kept leaders at home, and a copy without two folders was restored, but those two runs had no clean audit.
+`HeldEntryTest` suspends a leader with a bare quorum, and cuts its power at a random moment.
+
+**The run at 11% was not reproduced.** We simulated a steady load on five nodes, with some disks ten times slower. This is the p99 in ms, from 7 to 14 s after they slowed:
+
+| slow disks | 0 | 1 | 2 | 3 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Three copies | 11 | 13 | 187 | 320 | 264 |
+| Five copies | 11 | 12 | 16 | 344 | 335 |
+
+So a disk that all five share can spoil the p99 at a light load, as in that run. Within 14 s of the cure both were back to 13 ms or less, also after disks sixty times slower.
+Five real nodes on three crowded cores were also overloaded for 15 s, once with each number. Five copies finished 87% as many checkouts as three, at 3.0 ms of CPU against 2.5, and recovered 10 to 20 s later than three did. Those waits are noisy.
+
+`StormTest`'s slow recoveries are as described above. Of 3,000 storms, all 12 that took over 8 s had a 20 ms disk and a checkpoint at every entry. So only storms with such checkpoints now get 30 s.
+
 ## Not built
 
 The witness for a planned restart of three copies. It closes half of that window, and part of its safety rests on argument.
