@@ -42,3 +42,15 @@ A total over a range would need a tree of partial sums, and was not built.
 
 A reply to one of several parallel branches skips the saga's full save, yet can change the step that it shows. That path now tells the index, but only if one reads steps.
 `stalled` is what the saga's row records. The waits after a restore are worked out when asked for, so no write would tell an index of them.
+
+## Measurements
+
+`checks/scale/lists/run .` ran three real nodes with 12 shards on four cores, shared with its Python client, at a load average of 45 to 70. One value had a million matches, written in random order. Every answer was checked.
+
+| one at a time, three rounds of 1,000 | p50, ms | p99, ms |
+| --- | --- | --- |
+| The newest 20, with states | 6.8; 5.3; 5.6 | 19.5; 11.8; 11.4 |
+| 20 before a random time | 6.2; 5.8; 5.4 | 15.1; 14.6; 14.9 |
+| The count and the sum | 2.0; 2.0; 2.0 | 7.4; 7.2; 5.6 |
+
+All 303 totals that were asked for while another build was rolled out were right, and none got 409. What parsing the stored fields costs an indexed turn was not measured.
