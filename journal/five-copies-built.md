@@ -87,7 +87,8 @@ The guard, the quorums and the held entries were read against the rules, and not
 - **The console never showed the home.** No test had opened that page with one.
 
 On real nodes under audited work, these held: growth and backups behind a router, a backup with two nodes dead, two old disks at once, and the roll from 0.5.0.
-So did a shrink with two dead, growth beside a death, and `assume-lost` of two. `restart`, `upgrade` and `lead-nothing` kept leaders at home, and a copy without two folders was restored, but those two runs had no clean audit.
+So did a shrink with two dead, growth beside a death, and `assume-lost` of two. A copy without two folders was restored with nothing lost, and one late signal listed to be reconciled.
+`restart`, `upgrade` and `lead-nothing` kept leaders at home, but that run's audit did not finish.
 `HeldEntryTest` suspends a leader with a bare quorum, and cuts its power at a random moment.
 
 **The run at 11% was not reproduced.** We simulated a steady load on five nodes, with some disks ten times slower. This is the p99 in ms, from 7 to 14 s after they slowed:
