@@ -3,6 +3,8 @@
 import json
 import ssl
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from decimal import Decimal
 from math import inf, nan
@@ -45,6 +47,26 @@ def perform(skald: Client, step: dict[str, Any]) -> object:
                 return perform(skald, step["step"])
         case "append":
             return str(skald.call(notebook.append(key, {"number": number}, idempotency_key=step.get("idempotencyKey"))))
+        case "together":
+            barrier = threading.Barrier(len(step["calls"]), timeout=60)
+
+            def after_barrier(each: dict[str, Any]) -> object:
+                barrier.wait()
+                try:
+                    return perform(skald, each)
+                except (Refusal, SkaldError) as error:
+                    return outcome(error)
+
+            with ThreadPoolExecutor(barrier.parties) as threads:
+                return list(threads.map(after_barrier, step["calls"]))
+        case "crowd":  # So many callers take turns at `size` steps, each on a key of its own.
+            turns = iter(range(step["size"]))
+
+            def caller(_: int) -> set[str]:
+                return {json.dumps(perform(skald, step["step"] | {"key": f"{key}{turn}"})) for turn in turns}
+
+            with ThreadPoolExecutor(number) as threads:
+                return list(set[str]().union(*threads.map(caller, range(number))))
         case "appendAll":
             calls = [notebook.append(call["key"], {"number": int(call["number"])}) for call in step["calls"]]
             return [outcome(each) for each in skald.call_all(calls)]

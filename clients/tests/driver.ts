@@ -65,6 +65,18 @@ async function perform(step: Step): Promise<unknown> {
     }
     case "append":
       return String(await skald.call(notebook.append, key, { number }, { idempotencyKey }));
+    case "together":
+      return Promise.all(step.calls.map((each) => perform(each).catch(outcome)));
+    case "crowd": {
+      // So many callers take turns at `size` steps, each on a key of its own.
+      let next = 0;
+      const caller = async () => {
+        const answers = new Set<string>();
+        while (next < step.size) answers.add(JSON.stringify(await perform({ ...step.step, key: `${key}${next++}` })));
+        return [...answers];
+      };
+      return [...new Set((await Promise.all(Array.from({ length: Number(number) }, caller))).flat())];
+    }
     case "appendAll": {
       const calls = step.calls.map((call) => prepare(notebook.append, call.key, { number: BigInt(call.number) }));
       const settled = await skald.callAll(calls);

@@ -104,6 +104,10 @@ class Handler(BaseHTTPRequestHandler):
         pass
 
 
+class Server(ThreadingHTTPServer):
+    request_queue_size = 128
+
+
 class MockNodes:
     def __init__(self):
         self.attempts, self.servers, self.replies = [], [], []
@@ -111,7 +115,7 @@ class MockNodes:
 
     def add(self, tls=None, sick=False, behind_routers=False):
         """Starts a node, and gives its URL."""
-        server = ThreadingHTTPServer(("127.0.0.1", free_ports(1)), Handler)
+        server = Server(("127.0.0.1", free_ports(1)), Handler)
         server.script, server.sick, server.dark = self, sick, False
         server.role = {"behindRouters": True} if behind_routers else {}
         if tls:

@@ -5,8 +5,8 @@ import type { Call } from "./call.js";
 import { isRecord } from "./json.js";
 import type { Transport } from "./transport.js";
 
-const MAX_CALLS = 1000;
-const MAX_BYTES = 512 << 10;
+export const MAX_CALLS = 1000;
+export const MAX_BYTES = 512 << 10;
 
 interface Entry {
   readonly call: Call<unknown>;
@@ -113,12 +113,12 @@ function encode(batch: Entry[]): string {
   return `[${calls.join()}]`;
 }
 
-function toJson({ handler, key, idempotencyKey, trace, body }: Call<unknown>, after?: string): string {
+export function toJson({ handler, key, idempotencyKey, trace, body }: Call<unknown>, after?: string): string {
   const head = { type: handler.$owner, key, handler: handler.$handler, idempotencyKey: idempotencyKey || undefined };
   return `${JSON.stringify({ ...head, after, ...trace }).slice(0, -1)},"body":${body}}`;
 }
 
-function shareOf(whole: Answer, index: number, count: number): Answer {
+export function shareOf(whole: Answer, index: number, count: number): Answer {
   if (!succeeded(whole)) return whole;
   const entry: unknown = Array.isArray(whole.body) && whole.body.length === count && whole.body[index];
   return isRecord(entry) && typeof entry.status === "number"

@@ -5,6 +5,7 @@ import { type Call, type CallOptions, prepare } from "./call.js";
 import { Doubts, failureOfRead } from "./doubts.js";
 import { Refusal, SkaldError, UnreadableAnswer } from "./errors.js";
 import type { Change, Ended, FeedPage } from "./feed.js";
+import { Gatherer } from "./gather.js";
 import { digitsOf, isRecord, type Json, parse, stringify } from "./json.js";
 import type { HttpRequest } from "./node.js";
 import type { Answering, Handler, ObjectType, Saga, Signal } from "./operations.js";
@@ -98,18 +99,20 @@ export interface IndexPage<T> {
 /** Calls one application. Make one, and share it. */
 export class Client {
   readonly #transport: Transport;
+  readonly #gatherer: Gatherer;
   readonly #doubts = new Doubts();
 
   constructor(options: ClientOptions) {
     this.#transport = new Transport(options);
+    this.#gatherer = new Gatherer(this.#transport);
   }
 
-  /** Gives the handler's result, once its effect is durable. */
+  /** Gives the handler's result, once its effect is durable. Many calls at once share requests. */
   async call<I, R>(handler: Handler<I, R>, key: string, message: NoInfer<I>, options?: CallOptions): Promise<R> {
     const call = prepare(handler, key, message, options);
     const headers = handler.$writes ? { ...call.trace, "idempotency-key": call.idempotencyKey } : call.trace;
     const path = `${call.path}/${handler.$handler}`;
-    return this.#resultOf(call, await this.#transport.send({ method: "POST", path, headers, body: call.body }));
+    return this.#resultOf(call, await this.#gatherer.send(call, { method: "POST", path, headers, body: call.body }));
   }
 
   /** Sends calls from {@link prepare} in batches, each object's in order. Answers as `Promise.allSettled` does. */
@@ -261,6 +264,7 @@ export class Client {
 
   /** Lets the attempts under way finish, makes no more, and closes the connections. */
   close(): Promise<void> {
+    this.#gatherer.flush();
     return this.#transport.close();
   }
 

@@ -52,24 +52,43 @@ export class Transport {
 
   /**
    * Sends a request that is safe to repeat, which a node may hold for `holdMs`. Gives the last answer, whose `unknown`
-   * covers every attempt.
+   * covers every attempt. Its time counts from `began`.
    */
-  async send(request: HttpRequest, holdMs = 0): Promise<Answer> {
+  async send(request: HttpRequest, holdMs = 0, began = performance.now()): Promise<Answer> {
     let unknown = false;
-    const last = await this.repeat(async (attempt) => {
-      const answer = await attempt(request);
-      unknown ||= answer.unknown;
-      return answer;
-    }, holdMs);
+    const last = await this.repeat(
+      async (attempt) => {
+        const answer = await attempt(request);
+        unknown ||= answer.unknown;
+        return answer;
+      },
+      holdMs,
+      began,
+    );
     return { ...last, unknown };
+  }
+
+  /** Makes one attempt, with a token from {@link authorizationIfAny}. */
+  once(request: HttpRequest, authorization: string): Promise<Answer> {
+    return this.#attempt(this.#pick(), request, 0, authorization);
+  }
+
+  /** The header for the present caller's token, or undefined if an attempt would fail to get it. */
+  authorizationIfAny(): string | undefined {
+    try {
+      return this.#authorization();
+    } catch {
+      return undefined;
+    }
   }
 
   /** Runs `round` on one node after another, until its answer is not worth retrying or the time is up. */
   async repeat(
     round: (attempt: (request: HttpRequest) => Promise<Answer>) => Promise<Answer>,
     holdMs = 0,
+    began = performance.now(),
   ): Promise<Answer> {
-    const deadline = performance.now() + this.#timeoutMs + holdMs;
+    const deadline = began + this.#timeoutMs + holdMs;
     for (let failures = 0, node = this.#pick(); ; failures++, node = this.#pick(node)) {
       const answer = await round((request) => this.#attempt(node, request, holdMs));
       const waitMs = answer.retryAfterMs + backoffMs(failures);
@@ -93,11 +112,10 @@ export class Transport {
     return choices[this.#turn++ % choices.length]!;
   }
 
-  async #attempt(node: Node, request: HttpRequest, holdMs: number): Promise<Answer> {
+  async #attempt(node: Node, request: HttpRequest, holdMs: number, authorization?: string): Promise<Answer> {
     if (this.#closed) return madeUp(400, "The client is closed", false);
-    let authorization;
     try {
-      authorization = this.#authorization();
+      authorization ??= this.#authorization();
     } catch (error) {
       // Thrown as it is, this would hide the doubt about earlier attempts.
       return madeUp(400, `The request could not be made: ${String(error)}`, false);

@@ -70,7 +70,7 @@ def _batches(entries: list[Entry]) -> Iterator[list[Entry]]:
     total = 0
     for entry in entries:
         # Its key may be there twice, since the next call names it.
-        size = len(msgspec.json.encode(_fields(entry.call, entry.call.idempotency_key)))
+        size = len(msgspec.json.encode(fields_of(entry.call, entry.call.idempotency_key)))
         if len(batch) == MAX_CALLS or (batch and total + size > MAX_BYTES):
             yield batch
             batch, total = [], 0
@@ -93,7 +93,7 @@ def _settle(transport: Transport, batch: list[Entry], halted: set[str]) -> bool:
         whole = transport.attempt(node, Request("POST", "/v1/batch", _encode(sent)))
         # One call may be at fault, or just their number. An error that this client made up says neither.
         must_halve = len(sent) > 1 and whole.status in (400, 413) and (whole.from_skald or whole.unknown)
-        for entry, own in zip(sent, _shares(whole, len(sent)), strict=True):
+        for entry, own in zip(sent, shares_of(whole, len(sent)), strict=True):
             if must_halve:
                 own = HELD_BACK.after(own.unknown)
             entry.last = (HELD_BACK if own.says(412) else own).after(entry.last.unknown)
@@ -118,13 +118,13 @@ def _encode(batch: list[Entry]) -> bytes:
     latest: dict[str, str] = {}
     calls = []
     for call in (entry.call for entry in batch):
-        calls.append(_fields(call, latest.get(call.path, "")))
+        calls.append(fields_of(call, latest.get(call.path, "")))
         if call.idempotency_key:
             latest[call.path] = call.idempotency_key
     return msgspec.json.encode(calls)
 
 
-def _fields(call: Call[Any], after: str) -> dict[str, object]:
+def fields_of(call: Call[Any], after: str) -> dict[str, object]:
     fields: dict[str, object] = {"type": call.handler.owner, "key": call.key, "handler": call.handler.name}
     fields.update(call.trace, body=msgspec.Raw(call.body))
     if call.idempotency_key:
@@ -134,7 +134,7 @@ def _fields(call: Call[Any], after: str) -> dict[str, object]:
     return fields
 
 
-def _shares(whole: Answer, count: int) -> list[Answer]:
+def shares_of(whole: Answer, count: int) -> list[Answer]:
     if not whole.succeeded:
         return [whole] * count
     shares = decode_or_none(whole.body, list[Share])

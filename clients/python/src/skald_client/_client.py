@@ -14,6 +14,7 @@ from ._call import Call
 from ._doubts import Doubts
 from ._errors import Refusal, SkaldError, UnreadableAnswer
 from ._feed import Change, Ended, FeedPage, page_path, start_path
+from ._gather import Gatherers
 from ._json import decode_or_none
 from ._lookup import WHOLE, FoundObjects, FoundSagas, Range, Totals, Value, lookup_path, totals_path
 from ._operations import ObjectType, Out, Saga, SignalValue, Start, read, typed
@@ -57,13 +58,15 @@ class Client:
     ) -> None:
         supplier = token if callable(token) else lambda: token
         self._transport = Transport(nodes, supplier, timeout, attempt_timeout, tls, over_plain_http)
+        self._gatherers = Gatherers(self._transport)
         self._doubts = Doubts()
 
     def call(self, call: Call[Out]) -> Out:
-        """Gives the handler's result, once its effect is durable."""
+        """Gives the handler's result, once its effect is durable. Many threads' calls share requests."""
         headers = call.trace | ({"Idempotency-Key": call.idempotency_key} if call.handler.writes else {})
+        alone = Request("POST", f"{call.path}/{call.handler.name}", call.body, headers)
         with self._doubts.sending([call.identity]):
-            last = self._transport.send(Request("POST", f"{call.path}/{call.handler.name}", call.body, headers))
+            last = self._gatherers.own().send(call, alone)
         return self._result_of(call, last)
 
     def call_all(self, calls: Iterable[Call[Out]]) -> list[Out | Refusal | SkaldError | UnreadableAnswer]:

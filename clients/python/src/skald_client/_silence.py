@@ -5,9 +5,12 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
+from typing import TypeVar
 
 from ._answer import Answer
 from ._node import Node
+
+T = TypeVar("T")
 
 TICK = 0.2
 
@@ -18,7 +21,8 @@ def unless_silent(node: Node, others: Sequence[Node], attempt: Callable[[], Answ
     Time is counted in ticks, so that a client that was paused itself blames nobody.
     """
     heard, quiet_ticks, suspected_at = node.heard_at, 0, 0.0
-    answer = _in_background(attempt)
+    answer: Future[Answer] = Future()
+    in_background(attempt, answer)
     while not wait([answer], TICK).done:
         before, heard = heard, node.heard_at
         quiet_ticks = quiet_ticks + 1 if heard == before else 0
@@ -33,9 +37,8 @@ def unless_silent(node: Node, others: Sequence[Node], attempt: Callable[[], Answ
     return answer.result()
 
 
-def _in_background(attempt: Callable[[], Answer]) -> Future[Answer]:
+def in_background(attempt: Callable[[], T], answer: Future[T]) -> None:
     """A blocked socket can't be interrupted. An executor's threads would not survive a fork, and would delay exit."""
-    answer: Future[Answer] = Future()
 
     def run() -> None:
         try:
@@ -48,4 +51,3 @@ def _in_background(attempt: Callable[[], Answer]) -> Future[Answer]:
         thread.start()
     except RuntimeError:  # The interpreter is ending, or has no more threads. Only the time-out then ends a silence.
         run()
-    return answer

@@ -56,7 +56,7 @@ class Transport:
         self._closed = False
         self._headers()
 
-    def send(self, request: Request) -> Answer:
+    def send(self, request: Request, began: float | None = None) -> Answer:
         """Sends a request that is safe to repeat. Gives the last answer, whose `unknown` covers every attempt."""
         unknown = False
 
@@ -66,11 +66,22 @@ class Transport:
             unknown = answer.unknown
             return answer
 
-        return self.repeat(ask, request.hold)
+        return self.repeat(ask, request.hold, began)
 
-    def repeat(self, ask: Callable[[Node], Answer], hold: int = 0) -> Answer:
-        """Asks one node after another, until the answer is not worth retrying or the time is up."""
-        deadline = time.monotonic() + self._timeout + hold
+    def once(self, request: Request, headers: dict[str, str]) -> Answer:
+        """Makes one attempt, with a token from `headers_if_any`."""
+        return self.attempt(self._pick(None), request, headers)
+
+    def headers_if_any(self) -> dict[str, str] | None:
+        """The headers for the present caller's token, or None if an attempt would fail to get it."""
+        try:
+            return self._headers()
+        except Exception:  # noqa: BLE001 - That attempt reports it.
+            return None
+
+    def repeat(self, ask: Callable[[Node], Answer], hold: int = 0, began: float | None = None) -> Answer:
+        """Asks one node after another, until the answer is not worth retrying or the time since `began` is up."""
+        deadline = (time.monotonic() if began is None else began) + self._timeout + hold
         waits = backoffs()
         node = self._pick(None)
         while (answer := ask(node)).worth_retrying:
@@ -81,11 +92,11 @@ class Transport:
             node = self._pick(node)
         return answer
 
-    def attempt(self, node: Node, request: Request) -> Answer:
+    def attempt(self, node: Node, request: Request, headers: dict[str, str] | None = None) -> Answer:
         if self._closed:
             return Answer(400, "The client is closed", unknown=False)
         try:
-            headers = self._headers()
+            headers = headers or self._headers()
         except Exception as error:  # noqa: BLE001 - Raised as it is, this would hide the doubt about earlier attempts.
             return Answer(400, f"The request could not be made: {error}", unknown=False)
         attempt = partial(node.attempt, request, headers, self._attempt_timeout)
