@@ -152,6 +152,7 @@ Read these first. Every other entry follows, by subject.
 | [Taking over from a transition log](takeover-from-a-transition-log.md) | Cold code hardly slows a replay, but reading the store for small records takes it to 27 s. |
 | [Resident keys, and the cost of a turn](resident-keys.md) | A filter keeps spilled keys from slowing new steps, and on real nodes loading the object costs more than the turn. |
 | [Every other path](every-other-path.md) | Reading a collection had come to cost three times as much, and single requests over HTTP are still slower than in 0.1.0. |
+| [Floods of reads, signals, scans and two clients](wide-paths.md) | Refusing a read saves nothing, so its answer waits. Timing a lone caller found a regression that load hid. |
 | [Resident calls](resident-calls.md) | One record for a call that succeeds at once, and a path with no stages for an `HttpAction`. |
 | [Resident sagas](resident-sagas.md) | Leaving the rows saved the leader bytes but no time, and dropping one string saved 2 µs. |
 | [Tuning the engine](tuning-the-engine.md) | Dead slabs caused a marking cycle every ten seconds, and no other setting gained more than 6%. |
