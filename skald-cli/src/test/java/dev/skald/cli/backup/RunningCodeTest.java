@@ -68,7 +68,11 @@ class RunningCodeTest {
    * reports an o.
    */
   private List<List<Path>> codeOfNodeGiven(String classpath) throws Exception {
-    String script = "head -c 1 \"${3%%:*}/build\" > \"${1#*=}\"";
+    String script =
+        """
+        while [ "$2" != -cp ]; do shift; done
+        head -c 1 "${3%%:*}/build" > "${1#*=}"
+        """;
     List<String> command = List.of("sh", "-c", script, "-cp", classpath, "Main");
     ClusterFile.Node node =
         new ClusterFile.Node(
