@@ -121,7 +121,8 @@ final class ArchiveDrill {
     return bases.isEmpty() ? 0 : bases.lastKey();
   }
 
-  private long claimed() {
+  /** The least of the nodes' figures for the latest second that can be restored. */
+  long claimed() {
     long base = lastBase();
     return cluster.nodes().stream()
         .filter(node -> node.up() && !node.removed())

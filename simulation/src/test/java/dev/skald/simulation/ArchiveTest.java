@@ -84,6 +84,27 @@ class ArchiveTest {
   }
 
   @Test
+  void restartsInTurnSplitsAndMovesAskForNoNewBase() {
+    play(
+        (stage, shop) -> {
+          for (Node node : stage.cluster.nodes()) {
+            node.crash();
+            stage.time.runFor(2000);
+            node.start();
+            stage.time.runFor(2000);
+          }
+          Reshaper reshaper = new Reshaper(stage.cluster);
+          reshaper.split(stage.cluster.topology().shards().getLast());
+          stage.await(() -> stage.cluster.topology().shards().size() == 4);
+          reshaper.tell("drain", stage.cluster.node(1));
+          stage.await(() -> stage.cluster.topology().shardsOn(1).isEmpty());
+          stage.time.runFor(3000);
+
+          assertThat(shop.drill.claimed()).isGreaterThan(stage.time.trueMillis() - 3000);
+        });
+  }
+
+  @Test
   void theLossOfEveryDiskLosesTheLastThreeSecondsAtMostAndKeepsAClientsOrder() {
     play(
         (stage, shop) -> {
@@ -158,7 +179,7 @@ class ArchiveTest {
   }
 
   @Test
-  void disksThatArePutBackLeaveTheFirstHistoryWhole() {
+  void disksThatArePutBackLeaveTheFirstHistoryWholeAndClaimNoMoreUntilANewBase() {
     play(
         (stage, shop) -> {
           List<Node> nodes = stage.cluster.nodes();
@@ -175,7 +196,34 @@ class ArchiveTest {
           stage.time.runFor(6000);
 
           assertThat(shop.chains().latest()).isEqualTo(latest);
+          assertThat(shop.drill.claimed()).isLessThanOrEqualTo(latest);
           assertThat(shop.drill.audit()).isGreaterThan(4);
+
+          shop.drill.finish(); // A new base makes the second history restorable.
+          assertThat(shop.drill.claimed()).isGreaterThan(latest);
+        });
+  }
+
+  @Test
+  void disksThatArePutBackBehindABackupClaimNothingAfterIt() {
+    play(
+        (stage, shop) -> {
+          List<Node> nodes = stage.cluster.nodes();
+          nodes.forEach(Node::crash);
+          var copies = nodes.stream().map(node -> node.disk().copy()).toList();
+          nodes.forEach(Node::start);
+          stage.time.runFor(6000);
+          Snapshot later = stage.backUp();
+          shop.drill.add(later);
+          nodes.forEach(Node::crash);
+          stage.time.runFor(1000);
+
+          nodes.forEach(node -> node.disk().restore(copies.get(node.index())));
+          nodes.forEach(Node::start);
+          stage.time.runFor(6000);
+
+          assertThat(shop.drill.claimed())
+              .isLessThanOrEqualTo(shop.drill.archive().chainsFrom(later).latest());
         });
   }
 

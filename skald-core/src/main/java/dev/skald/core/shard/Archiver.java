@@ -27,6 +27,7 @@ final class Archiver {
   private final CommittedState state;
   private final Log log;
   private final ArchiveQueue queue;
+  private final boolean fromDiskAlone;
 
   /** Null while nothing is archived. */
   private @Nullable Segmenter segmenter;
@@ -40,8 +41,13 @@ final class Archiver {
 
   private boolean reading;
 
-  /** Make it before the leader's first batch is sealed. */
-  Archiver(Context context, CommittedState state, Log log) {
+  /**
+   * Make it before the leader's first batch is sealed.
+   *
+   * @param fromDiskAlone whether the replica has seen no commit since it was opened
+   */
+  Archiver(Context context, CommittedState state, Log log, boolean fromDiskAlone) {
+    this.fromDiskAlone = fromDiskAlone;
     this.context = context;
     this.state = state;
     this.log = log;
@@ -76,7 +82,10 @@ final class Archiver {
     if (stored == null || stored.mark().era() != context.lineage.era()) {
       startAfresh();
     } else if (stored.shard() == context.shard.id()) {
-      startFrom(stored);
+      // Disks that were put back look like a restart, and the bucket then has another way on from
+      // this state. So the chain goes on, but nothing is claimed for it until the next base.
+      long since = fromDiskAlone ? Math.max(stored.since(), presentCut()) : stored.since();
+      startFrom(new Archived(stored.shard(), stored.index(), stored.mark(), since));
     } else {
       // It has just split off, and the lower half ships all that came before.
       startFrom(present(stored.since()));
@@ -84,8 +93,12 @@ final class Archiver {
   }
 
   private void startAfresh() {
-    // A shard that has lost commits may have lost its latest cuts too.
-    startFrom(present(Math.max(context.cuts.latestCommitted(), context.time.date())));
+    startFrom(present(presentCut()));
+  }
+
+  /** A shard that has lost commits may have lost its latest cuts too. */
+  private long presentCut() {
+    return Math.max(context.cuts.latestCommitted(), context.time.date());
   }
 
   private Archived present(long since) {

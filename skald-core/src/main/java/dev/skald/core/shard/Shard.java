@@ -77,6 +77,11 @@ final class Shard implements Replica.Owner {
   private final HungCode hungCode = new HungCode();
   private final Stoppages stoppages;
   private final LeaderStarts leaderStarts;
+  private final long lastIndexAtOpen;
+
+  /** Whether it has applied a batch that its log did not have when it was opened. */
+  private boolean advanced;
+
   private ShardSpec spec;
   private ShardClock clock;
   private Replica replica;
@@ -113,6 +118,7 @@ final class Shard implements Replica.Owner {
     this.counters = counters;
     this.childReceiver = childReceiver;
     this.leaderStarts = leaderStarts;
+    lastIndexAtOpen = log.lastIndex();
     placement = new LeaderPlacement(env, loop);
     stoppages = new Stoppages(spec.id(), loop, env.observer());
     deletions = new MissedDeletions(loop, store, env.settings().eraseWithin());
@@ -328,6 +334,7 @@ final class Shard implements Replica.Owner {
     }
     retainedCut.applied(Segmenter.batchIn(payload), state, checkpoints);
     checkpoints.applied();
+    advanced |= payload.length > 0 && position.index() > lastIndexAtOpen;
     env.archive().watcher().applied(spec.id(), payload, state);
     Speculation speculation = speculation();
     if (speculation != null) {
@@ -420,7 +427,7 @@ final class Shard implements Replica.Owner {
         new OpenRequests(),
         new Mover(context, replica, reconfiguration, spec, leadingTerm),
         new Splitter(context, replica, checkpoints, UpperHalf.in(state) != null),
-        new Archiver(context, state, log),
+        new Archiver(context, state, log, !advanced),
         context.shard.end());
   }
 
