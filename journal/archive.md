@@ -51,8 +51,31 @@ with the driver, the provider and the store on a fourth, while the machine's loa
 
 Runs with the same setting differ by more than the aim, and the calm periods miss 100 ms too, so this needs quiet cores. The shipping thread took 1.2 to 1.6% of each node's CPU, in six samples of 12 s.
 
+## What an independent tester found
+
+**The metric claimed too much after all disks were put back.** It named seconds of the second history, which no restore reaches from the old base: 7 s too many in `ArchiveTest`, and rising.
+
+| Option | Outcome |
+| --- | --- |
+| Ask the bucket whether a state already has a successor | Exact, but each new leader would read the heads of every node's objects, and would depend on the bucket. Not built. |
+| Ask for a base after a gap in a shard's cuts | It needs a threshold, and any slow election would cost a backup. Not built. |
+| Ask for a base when a leader has seen no commit since its replica opened | Chosen. That holds for the first leader after any putting back, and needs no clock. Restarts in turn, splits and moves ask for none. |
+
+The chain still goes on, so a plain stop loses no second. The price is a backup after each restart of a whole shard, which on a single node is every restart, and the metric shows the last base until then.
+On five real nodes, that backup also made the put-back cluster's own backups be refused, and its metric stayed at a second that restored rightly.
+
+**A backup of five copies could not be restored onto one node,** which is the runbook's way to fetch one object: it inherited five, and `--replicas` takes only 3 or 5. A single node now inherits nothing.
+
+These held, on five nodes with five copies and a router, under about 550 calls a second:
+
+- Through two splits and two deaths at once, restores onto three nodes with a router, and onto five, had exactly the writes before their second. 650 repeated keys got their first answers, and none counted twice.
+- The bucket hung for 93 s. The slowest of 5,326 writes in turn took 76 ms, erasure stayed within 32 s of the present with `eraseWithin` at a minute, and the metric stood still. Memory held the backlog, so no chain broke.
+- Eleven odd values of `--at` and four of `--from` were read rightly or refused clearly. The console's tile was right in Chromium, both when level and when behind.
+
+The seeds leave the feed out when a clock steps, so `FeedFromTimeTest` now reads from every entry's date under wrong clocks. It found nothing.
+
 ## Left
 
 - A restore reads the head of every object since its base, and holds all the links: a million heads for half an hour of 600 hosts. Each replica then downloads its own segments, so an object is read about nine times, in part. Neither has been run at that size.
 - One broken chain costs a whole backup, which reads back every file that it shares.
-- A cluster whose disks were put back, with no later backup to refuse it, reports its new seconds as restorable. They are not until its next backup.
+- A node that has just started reports 0 until it has heard of the last backup, so the console says "no backup yet" for some seconds.

@@ -41,6 +41,10 @@ class FiveReplicasTest {
     try (RealCluster cluster = new RealCluster(restored)) {
       assertThat(cluster.state("stock/tea").path("available").asInt()).isEqualTo(7);
     }
+
+    Path alone = temp.resolve("alone");
+    Cli.succeed("restore", "--from", backups, "--dir", alone, "--nodes=1");
+    assertThat(NodeConfig.load(alone.resolve("n1/node.toml")).topology().copies()).isEqualTo(1);
   }
 
   @Test

@@ -192,7 +192,8 @@ public final class ClusterOptions {
     shards = origin.shards();
     nodes = nodes != null || separateHosts() ? nodes : Integer.valueOf(origin.nodes());
     Map<String, String> kept = new LinkedHashMap<>(origin.settings());
-    if (kept.remove(BackupStore.Origin.REPLICAS) != null && replicas == null) {
+    boolean alone = (separateHosts() ? hosts.size() : nodeCount()) == 1;
+    if (kept.remove(BackupStore.Origin.REPLICAS) != null && replicas == null && !alone) {
       replicas = Topology.MOST_COPIES;
     }
     kept.forEach(settings::putIfAbsent);
