@@ -127,7 +127,7 @@ The second, which [the manual](../docs/sizing.md#the-peak) gives, ran to its end
 
 ## Question 7: 450 one-core hosts
 
-At de2d89ee, on the fastest 450 of 469 machines. [Sizing](../docs/sizing.md#450-hosts-of-one-core) has the figures. Ten clients had shops of their own, and all ten audits passed, with one object in 100 read back. No node logged an error.
+At de2d89ee, on the fastest 450 of 469 machines. The table at the end has the figures. Ten clients had shops of their own, and all ten audits passed, with one object in 100 read back. No node logged an error.
 **The rate was kept, and the target of 250 ms was missed a hundredfold.** The wave was 45 nodes of different trios, which our script restarted. `skald restart` did not choose it.
 
 - The p99 was about 200 ms at 450 checkouts a second, and already 20 s at 2,000, while hosts were only half busy. We did not find out why. On a network of this size, these machines delay a packet to a peer that has had none for half a minute, sometimes by seconds,
@@ -138,3 +138,19 @@ At de2d89ee, on the fastest 450 of 469 machines. [Sizing](../docs/sizing.md#450-
 - The provider counted 69,215 calls in one second, against the declared 40,000. Its own collector had just paused it for 3.0 s, in which it counted none. No other second passed the limit, and no two seconds averaged over 34,607.
 
 A slow leader that spends its time on refusals is the first thing to mend. Gateways should send it less the more it refuses.
+
+### The figures of the 450
+
+**Such hosts are too small for the peak.** The largest cluster that has run had 450, each with one shard and 2 GiB. It took the whole peak for four minutes, over 4.4 million objects, with a declared limit of 40,000 calls
+a second. Of its checkouts, 3,000 a second were all for one item. A host died, then the directory's leader, and then 45 nodes were restarted at once.
+
+| | measured |
+| --- | --- |
+| Start | Healthy within a minute |
+| Checkouts | It kept the rate. Of 6.9 million, 0.3% were refused, and 0.4% were accepted but counted as misses. |
+| Their waits | A p50 of 1 to 3.4 s, and a p99 of 30 s or more, also before the first fault |
+| Reminders | The last fired after 336 s, once the load had ended. |
+| The restarted nodes | Steady after 25 to 76 s |
+| A backup | It had taken no cut after four minutes, since some shard was always too slow to answer. |
+
+The average host had 6% of its time idle, and a fifth stolen. Its network took more of the core than its node did.

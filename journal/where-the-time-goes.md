@@ -71,3 +71,38 @@ No checkout was refused or dropped, and the six audits that ended in time passed
 
 Three remedies followed, none of which one machine can judge: hosts split and take back shards only when that pays, a one-loop node has two compiler threads, and a router spaces its writes by the link's round trip.
 We also guessed that a hop waits in the tunnel of its router's machine, so that twice as many routers of half the size would be quicker. What is the tail now, and where does a hop wait?
+
+## The table, after the remedies
+
+This is 815fc108, on 468 hosts that were not chosen, with 23 routers of 4 cores and eight clients. **These machines were better than the last,** a third quicker at the median and with half as much stolen, so we can't say how much of the gain is ours.
+
+| | limit | measured |
+| --- | --- | --- |
+| **Founding**, from the last process's start until hosts were healthy: half; 90%; the last | 6 s | 12; 12; 32 s |
+| **Stocking:** half of the hosts done; 90%; the last | 2 s | 50; 50; 50 s |
+| Until 90%: computing; sending; stolen; waiting for the disk; waiting for clients, % | | 25; 17; 4; 3; 50 |
+| **The peak:** checkouts that ended each second | 25,000 | 25,000. Of 5.8 million, none was refused. |
+| The typical checkout, less the provider's time | 21 ms | 150 ms |
+| The slowest 1%, in the best period of 10 s, the median and the worst | 21 ms | 260; 390; 820 ms |
+| Computing; sending; stolen; waiting for the disk; waiting for peers or work, % | 2 | 27; 22; 5; 4; 42 |
+| The same for the routers | | 11; 34; 10; 0; 45 |
+| A commit on the median host, and on the worst | 2.5 ms | 3.1; 8.2 ms |
+| A round trip from a host to its router: the median host; 90%; the worst | 2 ms | 6.8; 20; 31 ms |
+| The same between routers | 2 ms | 8.0; 14; 22 ms |
+| **Reminders:** half of the hosts done; 90%; the last | 0.1 s | Within the first sample for all. The audit's latest was 1.0 s. |
+| The audit | | Every promise held, with one object in 2,000 read back. |
+
+The directory split and moved nothing, against 216 splits before. Hosts were judged slow 216 times, against 679 in a run that was longer. No host's mean saga took over 265 ms, where the worst had taken 5.6 s.
+A backup took its cut at the first attempt, and the p99 stayed between 330 and 820 ms. It copied about 40 MB a second into one machine's folder, and we stopped it unfinished after 170 s.
+
+**The last ones are now the slower machines.** The three slowest to commit had lost 31 to 36% of their time, and their sagas took a fifth to a half longer than the median host's.
+
+## What stands in the way
+
+The typical checkout takes seven times the limit, and the hosts are 46% idle. So they mostly wait, and the remedy is in how they coordinate.
+
+- **Hops.** A saga took 181 ms on the median host. The provider accounts for about 60 and the commits for about 30, which leaves 90 for four hops or more. Each has three legs. A leg is half a round trip of 7 to 8 ms, and waits
+  for its link's next write, which comes every 3 to 12 ms. A router's machine spends three times as long on sending as on computing, so writing more often would lengthen the round trips. What is left is to have fewer legs:
+  prefixes remove two hops, and the Java client one leg. Neither was used in this run.
+- **Slow routers.** A checkout passes through routers ten times or more, so one that loses 40% of its time touches over a third of the checkouts. A host leaves its router only when that is about 200 ms late. We have not measured how much of the p99 this explains.
+- **The compiler.** It still took 6% of each host after three minutes, because a host sees only 50 checkouts a second.
