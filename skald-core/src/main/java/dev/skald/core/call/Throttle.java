@@ -308,7 +308,7 @@ final class Throttle {
     // New calls that are not paced may take the whole pace, so they leave turns even beyond it.
     boolean owed = turnsOwed >= 1;
     boolean heldMayGo =
-        pacer.hasRoomForHeld() ? fresh == null || owed : owed && !pacer.recovering();
+        pacer.hasRoomForHeld() ? fresh == null || owed : owed && pacer.heldMayExceed(now);
     if (!heldMayGo || !calls.hasRowsToTry()) {
       return fresh;
     }
@@ -405,6 +405,9 @@ final class Throttle {
     bodies.addRecord(flight.weight);
     turnsOwed = from == CallQueue.NEW ? Math.min(1, turnsOwed + HELD_SHARE) : 0;
     pacer.ceiling.marked(flight.markedAt);
+    if (from != CallQueue.NEW) {
+      pacer.heldWent(flight.markedAt);
+    }
     if (!flight.untried) {
       pacer.retried(flight.window.failingShare());
     }

@@ -98,6 +98,11 @@ public final class Ceiling {
     tokens = perSecond < FEW ? most : Math.min(tokens, most);
   }
 
+  /** Leaves no more than that part of a call in hand, and forgives nothing that is owed. */
+  void emptyTo(double partOfACall) {
+    tokens = Math.min(tokens, partOfACall);
+  }
+
   /** Calls a second, of all kinds together. */
   double pace() {
     return PACE * perSecond;

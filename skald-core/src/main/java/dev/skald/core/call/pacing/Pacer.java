@@ -56,6 +56,9 @@ public final class Pacer {
   /** With no fault, a quiet shard's retries are not paced while it has no more than this. */
   private static final int STRAY_RETRIES = 1;
 
+  /** Chance seldom lets a quiet shard's new calls take its whole pace for this long. */
+  private static final long CROWDED_OUT_MILLIS = 2000;
+
   /**
    * What a leader leaves for the next.
    *
@@ -76,6 +79,9 @@ public final class Pacer {
 
   /** Whether it has more than stray retries, or what is left of those or of a recovery. */
   private boolean draining;
+
+  /** When a retry or a held-back call last went. */
+  private long heldWentAt = Long.MIN_VALUE;
 
   // This second. All times are on the loop's clock.
   private long secondEnd;
@@ -186,6 +192,18 @@ public final class Pacer {
 
   public boolean hasRoomForHeld() {
     return !applies() || ceiling.hasRoomForHeld();
+  }
+
+  /**
+   * Whether a held-back call that is owed a turn may take it above the ceiling. On quiet shards
+   * such turns would come just when chance brings the most new calls, so they wait a while.
+   */
+  public boolean heldMayExceed(long now) {
+    return !recovering && (!normal.quiet() || heldWentAt <= now - CROWDED_OUT_MILLIS);
+  }
+
+  public void heldWent(long now) {
+    heldWentAt = now;
   }
 
   /** Whether a retry that has that chance of failing may go, as far as that chance matters. */
@@ -318,7 +336,12 @@ public final class Pacer {
 
   /** So many calls are held back, or have failed. */
   public void unsettled(int held) {
-    draining = held > (draining || recovering ? 0 : STRAY_RETRIES);
+    boolean paced = draining || recovering;
+    draining = held > (paced ? 0 : STRAY_RETRIES);
+    if (draining && !paced && normal.quiet()) {
+      // A failing service gives every shard a backlog at once, so each takes its own first turn.
+      ceiling.emptyTo(phase);
+    }
   }
 
   /** {@code backlog} says whether calls that are due have been kept waiting. */
