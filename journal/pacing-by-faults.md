@@ -116,4 +116,15 @@ In the six such seconds that we looked at, 62 to 80 calls were new, by chance. E
 | `QUIET_ROOM` of 0.6, not 0.8 | The test's seed passes, but 4 of 32 fail, and the worst has 106. |
 | A backlog of retries begins a recovery, so that new calls wait too | The test's seed has 95, and three other seeds have 97 to 101. |
 
-Neither was kept, since each only moves the failure to other seeds. A bound needs one count for the whole cluster, as a declared limit has.
+Neither was kept, since each only moves the failure to other seeds.
+
+Chance was only part of it. Each fifth new call earned a retry a turn above the ceiling, so retries rose just when new calls did.
+A quiet shard now takes such a turn only after 2 s without one, and begins a backlog with only its phase's part of a call in hand. We measured the two together.
+
+| seeds 1 to 24 | over 96 | worst peak | seeds that miss a deadline |
+| --- | --- | --- | --- |
+| before | 5 | 104 | 0 |
+| after | 0 | 96 | 0 |
+
+The two highest peaks now fall in the outage's first second, which hardly changed. We think that stray retries, which are not paced, make them.
+The bound is still a matter of chance. A strict one needs one count for the whole cluster, as a declared limit has.
