@@ -127,4 +127,4 @@ A quiet shard now takes such a turn only after 2 s without one, and begins a bac
 | after | 0 | 96 | 0 |
 
 The two highest peaks now fall in the outage's first second, which hardly changed. We think that stray retries, which are not paced, make them.
-The bound is still a matter of chance. A strict one needs one count for the whole cluster, as a declared limit has.
+Of 24 further seeds, two still pass 96, with 99 and 102. So the bound is still a matter of chance. A strict one needs one count for the whole cluster, as a declared limit has.
