@@ -94,3 +94,20 @@ The outside driver was run once on each workload while the machine had two to th
 | `reminders --scale 10` | Missed: the last of two million fired after 16.8 s. No checkout was refused. |
 | `peak --scale 2` | Missed: all finished, and the last reminder fired after 7.8 s, but checkouts' p99 was 1.3 s and events' 3.7 s. |
 | `surge`, with the longer `Retry-After` | Missed: 92% finished, with a p99 of 16 s in the threefold burst. The driver was saturated too. |
+
+## A rest between a slow handler's first stalls
+
+`BadNeighboursTest.aMassOfEventsThatThrowIsRetriedSlowlyAndHoldsUpNoOtherRetry` reached its limit of 70 ms after a change to releases. We suspected the releases, and then the mass of retries.
+But nothing was refused, and every checkout over 55 ms had been sent within 35 ms of the test's five events of 30 ms each. A handler leaves the loop only after two slow runs, and those came back to back.
+That stall of 60 ms caught about 1% of the checkouts, so any change could tip the p99. The "never" in the failure's last second only counts checkouts that were still under way.
+
+| Option | p99 in ms, for seeds 1, 5, 7 and 8 | Verdict |
+| --- | --- | --- |
+| No change | 70, 71, 61, 62 | |
+| No spacing of commits | 55, 67, 60, 61 | The stall remains. |
+| Leave the loop after one slow run | 44, 50, 48, 59 | Class loading or a pause would then park a busy object's events on disk. We did not measure that. |
+| The shard's incoming events rest for 50 ms after a slow one | 69, 55, 52, 64 | It is about as long as a checkout. |
+| They rest for 100 ms | 50, 55, 53, 63 | Chosen. |
+
+Over seeds 1 to 8, the p99 of the second with the stall fell from 76 to 93 ms, to 55 to 68 ms. Events rest only until the handler proves slow, or has a quick run after a slow one.
+So a quick handler's cold start or first pause costs a shard's events 100 ms, about once in a node's life. Calls, steps and schedules have no such rest. This was measured only in simulation.

@@ -217,7 +217,7 @@ public final class Leader {
   }
 
   private boolean hasLiveEvents() {
-    return inbox.hasLiveEvents() || outbox.hasOwn(Lane.EVENTS);
+    return !objects.eventsRest() && (inbox.hasLiveEvents() || outbox.hasOwn(Lane.EVENTS));
   }
 
   private void deliverLiveEvents() {
@@ -226,7 +226,10 @@ public final class Leader {
   }
 
   private boolean hasBulkEvents() {
-    return inbox.hasWork(Lane.EVENTS) && !inbox.hasLiveEvents() && outbox.hasRoomForBulkEvents();
+    return inbox.hasWork(Lane.EVENTS)
+        && !objects.eventsRest()
+        && !inbox.hasLiveEvents()
+        && outbox.hasRoomForBulkEvents();
   }
 
   public void receiveRequests(RequestFrames.Caller caller, Input frame) {

@@ -34,6 +34,9 @@ final class Events {
   /** How often a retried event looks whether its sender's earlier ones have been handled. */
   private static final long RECHECK_MILLIS = 100;
 
+  /** Most sagas that a slow turn has held up end within this. See journal/scheduler.md. */
+  private static final long REST_MILLIS = 100;
+
   private final TurnContext context;
   private final Turns turns;
   private final Outbox outbox;
@@ -49,6 +52,7 @@ final class Events {
   private @Nullable Address retriedAt;
 
   private long retriedDue;
+  private boolean resting;
 
   Events(
       TurnContext context,
@@ -105,6 +109,7 @@ final class Events {
     } else {
       Failure failure = handle(object, event);
       if (failure == null) {
+        restIfSuspect(code, event.to());
         return;
       }
       if (slow.mustJoin(event.to(), failure)) {
@@ -114,6 +119,21 @@ final class Events {
       }
     }
     throttleIfOverQuota(object, event);
+  }
+
+  /**
+   * A slow handler holds the loop more than once before it is moved off it. Back to back, those
+   * stalls would add up for everyone who waits, so the inbox's events rest between them.
+   */
+  private void restIfSuspect(CodeName code, Address object) {
+    if (!resting && context.slowCode.isSuspect(code, object)) {
+      resting = true;
+      context.loop.schedule(REST_MILLIS, () -> resting = false);
+    }
+  }
+
+  boolean resting() {
+    return resting;
   }
 
   private boolean mustWait(Envelope.Event event) {

@@ -196,6 +196,11 @@ public final class ObjectEngine {
     firings.run();
   }
 
+  /** Whether events should stay in the inbox a little longer, after a slow one. */
+  public boolean eventsRest() {
+    return events.resting();
+  }
+
   public boolean anyEventDue() {
     return events.anyDue();
   }

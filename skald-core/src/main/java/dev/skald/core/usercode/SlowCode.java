@@ -40,6 +40,7 @@ public final class SlowCode {
   /** Loops may race on the score, which only makes it a little less exact. */
   private static final class History {
     volatile int score;
+    volatile boolean quickSinceStrike;
     volatile long expectedBytes = UNKNOWN_BYTES;
 
     /** The objects for which its last run was slow, and whether the one before that was too. */
@@ -76,6 +77,7 @@ public final class SlowCode {
       int score = history.score;
       if (score > 0) {
         history.score = score - 1;
+        history.quickSinceStrike = true;
       }
       history.objects.remove(owner);
     }
@@ -118,6 +120,12 @@ public final class SlowCode {
     History history = histories.get(code);
     return history != null
         && (history.score > SLOW_ABOVE || history.objects.getOrDefault(owner, false));
+  }
+
+  /** Whether it has only been slow since its first slow run, but is not yet kept off the loop. */
+  public boolean isSuspect(CodeName code, Address owner) {
+    History history = histories.get(code);
+    return history != null && !history.quickSinceStrike && !isSlow(code, owner);
   }
 
   void hung(CodeName code, Address owner) {

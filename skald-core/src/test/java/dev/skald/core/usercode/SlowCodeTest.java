@@ -26,6 +26,23 @@ class SlowCodeTest {
     }
   }
 
+  @Test
+  void aHandlerIsSuspectUntilItProvesSlowOrHasOnceBeenQuick() {
+    assertThat(slowCode.isSuspect(CODE, key(0))).isFalse();
+    slowCode.ran(CODE, key(0), SLOW);
+    assertThat(slowCode.isSuspect(CODE, key(0))).isTrue();
+    slowCode.ran(CODE, key(0), SLOW);
+    assertThat(slowCode.isSuspect(CODE, key(0))).isFalse();
+
+    slowCode.ran(CODE, key(0), QUICK);
+    assertThat(slowCode.isSuspect(CODE, key(0))).isFalse();
+    for (int run = 0; run < 100; run++) {
+      slowCode.ran(CODE, key(0), QUICK);
+    }
+    slowCode.ran(CODE, key(0), SLOW);
+    assertThat(slowCode.isSuspect(CODE, key(0))).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 30, false", "20, 0, true", "20, 30, true"})
   void codeIsJudgedByItsOwnTimeOnCrowdedCores(long running, long waiting, boolean slow)
