@@ -127,4 +127,4 @@ A quiet shard now takes such a turn only after 2 s without one, and begins a bac
 | after | 0 | 96 | 0 |
 
 The two highest peaks now fall in the outage's first second, which hardly changed. We think that stray retries, which are not paced, make them.
-Of 24 further seeds, two still pass 96, with 99 and 102. So the bound is still a matter of chance. A strict one needs one count for the whole cluster, as a declared limit has.
+Of seeds 25 to 48, two exceed 96 both before (98, 101) and after (99, 102), so the first 24 overstate the gain. In all, 7 of 48 became 2. So the bound is still a matter of chance. A strict one needs one count for the whole cluster, as a declared limit has.
