@@ -28,3 +28,5 @@ None changes what a checkout does, so nothing was timed.
 | The open bugs in `AddedResultTest`, `OldResultsTest` and `WebhookRepeatsTest` | They pass. |
 | `OldResultsTest` showed a small undeclared result, and had two tests of callbacks' classes | `soIsASmallOne`: it gets 410, and is masked once it is declared. |
 | `event-from-before-ledger` and `second-roll-refuses-payments` credited a new payment at once | It gets 409, and is credited once after `drainedWebhook`. |
+
+**The rule on 0.4.0's results caught new ones too.** A result that is a `float[]` names no class, as format 4's never do, so it got 410. `odd-values-come-back` showed that. A result with no JSON object in it has no fields to hide, and is now given.

@@ -125,3 +125,7 @@ We also noted a gap whenever the machine had slept, though its wall clock had th
 
 **Sending an entry ahead of its check cost an election after each sleep,** while a peer was down and the two clocks disagreed. An independent tester traced two failures of `UnknownChargeTest` to that: the shard changed leaders twice, and lost the stopwatch of a call.
 A leader whose own wall clock shows that it has slept now makes the round trip first, until it has heard a peer.
+
+**Distrusting every predecessor was too much.** After any outage, a wait that had begun in its last second began anew. `late-signal-completes-expired-wait` pauses all nodes for 13 s, and all 60 approvals that came 3 s late were then taken.
+So a leader now distrusts the last batch only if it has seen none commit since it started, which is the case that had been listed. That leaves two rare ones in the known issues: a restart of every replica still lengthens such a wait,
+and a successor trusts a batch whose leader died before it could note its gap. A follower could settle both, by comparing each batch's time with its own clock as it arrives, and keeping the verdict in its log.

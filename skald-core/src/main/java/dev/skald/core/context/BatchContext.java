@@ -115,9 +115,7 @@ public sealed class BatchContext permits TurnContext {
     retentionMillis = replica.retentionMillis();
 
     retention = Retention.load(rows, retentionMillis.getAsLong());
-    gapKeeper =
-        new GapKeeper(
-            rows, time, shard.nodes().size() > 1, state.time(), retentionMillis.getAsLong());
+    gapKeeper = new GapKeeper(rows, time, shard.nodes().size() > 1);
     restores = new Restores(rows);
     lineage = new Lineage(rows);
     history = replica.history();
@@ -163,6 +161,11 @@ public sealed class BatchContext permits TurnContext {
   public void readClocks() {
     time.readClocks();
     gapKeeper.noteAnySuspension(retentionMillis);
+  }
+
+  /** For a leader that has seen no batch commit since it started. See {@link GapKeeper}. */
+  public void distrustLastBatch(long committed) {
+    gapKeeper.distrustLastBatch(committed, retentionMillis.getAsLong());
   }
 
   /** See {@link Gaps#latestStart}. */

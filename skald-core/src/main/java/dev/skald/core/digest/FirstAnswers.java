@@ -79,7 +79,7 @@ public record FirstAnswers(TurnContext context) {
   private static boolean mayShowHiddenFields(byte[] stored, List<String> classes) {
     return classes.isEmpty()
         && Stored.isVersioned(stored)
-        && !Stored.isSingleValue(stored)
+        && Stored.mayHaveFields(stored)
         && !Stored.hasShownForm(stored);
   }
 

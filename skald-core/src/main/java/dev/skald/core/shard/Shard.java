@@ -415,6 +415,9 @@ final class Shard implements Replica.Owner {
   private Speculation newSpeculation(int leadingTerm) {
     ShardSpec begun = LostChanges.asBegun(spec, state, env.clusterMap());
     Context context = new Context(env, begun, loop, state, clock, counters);
+    if (!advanced) {
+      context.distrustLastBatch(state.time());
+    }
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
     Leader leader = new Leader(context, stoppages);
     leader.onCutToKeep(

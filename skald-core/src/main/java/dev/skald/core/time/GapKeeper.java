@@ -6,9 +6,9 @@ import java.util.function.LongSupplier;
 
 /**
  * A leader's record of its shard's {@link Gaps}. A batch can commit only with a peer's answer,
- * which shows any suspension before it, so the next batch can note that. But a leader may die
- * first, so its successor distrusts its last batch, unless that was a closing one. See
- * journal/suspended-leaders.md.
+ * which shows any suspension before it, so the next batch can note that. But a restart makes a
+ * leader forget it, so one that has only its disk to go by distrusts the last batch there, unless
+ * that was a closing one. See journal/suspended-leaders.md.
  */
 public final class GapKeeper {
   /** A leader that has been idle for this long logs a closing batch. */
@@ -30,14 +30,17 @@ public final class GapKeeper {
   /** The open batch's weight just after it was made a closing one. */
   private long closingWeight = NOT_CLOSING;
 
-  /** {@code committed} is the time of the shard's last batch. */
-  public GapKeeper(Rows rows, ShardTime time, boolean hasPeers, long committed, long retention) {
+  public GapKeeper(Rows rows, ShardTime time, boolean hasPeers) {
     this.rows = rows;
     this.time = time;
     this.hasPeers = hasPeers;
     gaps = Gaps.load(rows);
     stoodStillAt = time.stoodStillAt();
     passedBefore = sealedAt = time.passed();
+  }
+
+  /** {@code committed} is the time of the shard's last batch. */
+  public void distrustLastBatch(long committed, long retention) {
     if (!gaps.closed()) {
       note(committed, retention);
     }

@@ -65,6 +65,12 @@ public final class Stored {
     return stored[first] != '{' && stored[first] != '[';
   }
 
+  /** False if it certainly holds no JSON object, as an array of numbers does not. */
+  public static boolean mayHaveFields(byte[] stored) {
+    return !isSingleValue(stored)
+        && Bytes.indexOfEither(stored, HEADER, stored.length, '{', '{') < stored.length;
+  }
+
   /** Whether clients are shown other JSON than is stored. */
   public static boolean hasShownForm(byte[] stored) {
     char shown = Marker.SHOWN;
