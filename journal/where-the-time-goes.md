@@ -106,3 +106,8 @@ The typical checkout takes seven times the limit, and the hosts are 46% idle. So
   prefixes remove two hops, and the Java client one leg. Neither was used in this run.
 - **Slow routers.** A checkout passes through routers ten times or more, so one that loses 40% of its time touches over a third of the checkouts. A host leaves its router only when that is about 200 ms late. We have not measured how much of the p99 this explains.
 - **The compiler.** It still took 6% of each host after three minutes, because a host sees only 50 checkouts a second.
+
+## The third question
+
+The last run used neither prefixes nor the Java client, and had no fault. Do those two bring the p99 under 250 ms? Clients of each kind will run side by side, so that all meet the same machines.
+What do a router's death, a host's death, a slow trio and a rolling restart cost among hundreds of hosts? The last two have never been tried, and one machine can't hold a wave of 50 cold hosts.
