@@ -15,6 +15,8 @@ import dev.skald.node.monitor.Tracing;
 import dev.skald.node.outbound.Blocking;
 import dev.skald.node.outbound.Callers;
 import dev.skald.node.peer.LoopTransport;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The core's view of a real loop. */
 final class NodeLoop implements Loop {
   private static final SecureRandom SECRETS = new SecureRandom();
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final RandomGenerator random = new SplittableRandom(SECRETS.nextLong());
   private final CoreWaits coreWaits = new CoreWaits();
@@ -137,6 +140,11 @@ final class NodeLoop implements Loop {
   @Override
   public long waitedForCoreNanos(long since) {
     return coreWaits.nanosAsOf(since);
+  }
+
+  @Override
+  public long busyNanos() {
+    return THREADS.getCurrentThreadCpuTime() + coreWaits.nanosAsOf(nanos());
   }
 
   @Override

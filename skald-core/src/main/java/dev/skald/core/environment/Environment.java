@@ -8,6 +8,7 @@ import dev.skald.core.port.Growth;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.scheduler.HostLoad;
 import dev.skald.core.usercode.SlowCode;
 import dev.skald.model.catalog.Catalog;
 
@@ -31,6 +32,7 @@ public record Environment(
     Leases leases,
     LingeringWork lingering,
     VitalsBoard vitals,
+    HostLoad load,
     ArchiveQueue archive) {
 
   /** For a node that has just started. */
@@ -59,6 +61,7 @@ public record Environment(
         new Leases(clusterMap, leaders, run),
         new LingeringWork(),
         new VitalsBoard(),
+        new HostLoad(),
         new ArchiveQueue());
   }
 

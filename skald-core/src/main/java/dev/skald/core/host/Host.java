@@ -25,6 +25,7 @@ import dev.skald.core.relay.FramePaths;
 import dev.skald.core.relay.RoutedLoop;
 import dev.skald.core.relay.RouterTier;
 import dev.skald.core.routing.Leaders;
+import dev.skald.core.scheduler.HostLoad;
 import dev.skald.core.shard.ShardRunner;
 import dev.skald.core.shard.ShardStatus;
 import dev.skald.core.usercode.FatalWork;
@@ -173,6 +174,10 @@ public final class Host {
 
   public RejoinPacer rejoinPacer() {
     return env.rejoinPacer();
+  }
+
+  public HostLoad load() {
+    return env.load();
   }
 
   public NodeHealth health() {

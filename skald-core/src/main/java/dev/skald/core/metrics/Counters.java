@@ -1,5 +1,6 @@
 package dev.skald.core.metrics;
 
+import dev.skald.core.scheduler.Load;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import java.util.LinkedHashMap;
@@ -33,9 +34,6 @@ public final class Counters {
   private static final int SAMPLE_EVERY = 17;
   private static final int CANDIDATES = 256;
   private static final int SHOWN = 5;
-
-  /** A leader with time to spare runs its work in the round in which it arrives, or the next. */
-  private static final long QUEUEING_MILLIS = 10;
 
   /** A shard is strained once the seconds in which it fell behind outnumber the rest by this. */
   private static final int STRAINED_SECONDS = 3;
@@ -105,7 +103,7 @@ public final class Counters {
     long work = counts[Count.TURNS.ordinal()] + counts[Count.SAGAS_STARTED.ordinal()];
     load = Math.max(0, work - workBefore) * 1000 / Math.max(1, millis);
     boolean behind =
-        queueDelayMillis >= QUEUEING_MILLIS
+        queueDelayMillis >= Load.QUEUEING_MILLIS
             || counts[Count.REFUSED_AS_BUSY.ordinal()] > refusedBefore;
     strain = Math.clamp(strain + (behind ? 1 : -1), 0, 2 * STRAINED_SECONDS);
     refusedBefore = counts[Count.REFUSED_AS_BUSY.ordinal()];

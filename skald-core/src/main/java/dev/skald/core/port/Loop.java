@@ -86,6 +86,11 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** How long this loop has run or waited for a core, in all. Ask it no more than once a tick. */
+  default long busyNanos() {
+    return 0;
+  }
+
   /** The chance, of late, that a thread of this node finds all its cores busy when it wakes. */
   default double coreShortage() {
     return 0;

@@ -94,6 +94,11 @@ public record RoutedLoop(Loop loop, FramePaths paths) implements Loop {
   }
 
   @Override
+  public long busyNanos() {
+    return loop.busyNanos();
+  }
+
+  @Override
   public double coreShortage() {
     return loop.coreShortage();
   }

@@ -59,6 +59,7 @@ public final class Scheduler {
   private int offered;
   private long virtualTime;
   private long bulkSlices;
+  private long bulkNanos;
   private long owedToBulk;
   private long roundNanos = ROUND_NANOS;
   private long endedAt;
@@ -96,6 +97,11 @@ public final class Scheduler {
   /** How long the turns of the present round may take. */
   public long roundNanos() {
     return roundNanos;
+  }
+
+  /** How long bulk work has run, in all. */
+  public long bulkNanos() {
+    return bulkNanos;
   }
 
   /** Runs the round, and returns whether any task is still ready. */
@@ -194,6 +200,7 @@ public final class Scheduler {
   private void charge(Task task, long nanos) {
     if (task.isBulk()) {
       task.virtualTime = ++bulkSlices;
+      bulkNanos += nanos;
       owedToBulk = owedToBulk >= 0 ? -nanos : owedToBulk; // Spare time is free.
     } else {
       virtualTime = task.virtualTime;

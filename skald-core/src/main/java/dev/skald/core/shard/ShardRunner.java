@@ -14,6 +14,7 @@ import dev.skald.core.port.Store;
 import dev.skald.core.reconfiguration.SplitChild;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.RequestFrames;
+import dev.skald.core.scheduler.LoadMeter;
 import dev.skald.core.scheduler.Scheduler;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
@@ -36,7 +37,9 @@ public final class ShardRunner {
   private final Loop loop;
   private final Replicas replicas;
   private final Scheduler scheduler;
+  private final LoadMeter meter;
   private long ticks;
+  private long tickedAt;
   private long secondBeganAt;
 
   // For other threads, as of the last tick.
@@ -53,7 +56,8 @@ public final class ShardRunner {
       SplitChild.Receiver childReceiver) {
     this.env = env;
     this.loop = loop;
-    secondBeganAt = loop.millis();
+    secondBeganAt = tickedAt = loop.millis();
+    meter = env.load().newMeter();
     replicas = new Replicas(env, loop, storage, ownsSlot, saved, childReceiver);
     scheduler = new Scheduler(loop::nanos, () -> env.clusterMap().nodeCount() - 1);
   }
@@ -172,6 +176,7 @@ public final class ShardRunner {
 
   /** Returns the health of each voting replica. */
   public List<ReplicaHealth> tick(Willingness willingness) {
+    measureLoad();
     replicas.childBootstrap().tick();
     replicas.leaderStarts.tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
@@ -200,6 +205,16 @@ public final class ShardRunner {
     leading = led;
     leaderships = taking;
     return members;
+  }
+
+  private void measureLoad() {
+    long now = loop.millis();
+    long wait = now - tickedAt - Leaders.TICK_MILLIS;
+    tickedAt = now;
+    for (ShardSupervisor supervisor : replicas.all()) {
+      wait = Math.max(wait, supervisor.queueDelayMillis());
+    }
+    meter.observe(loop.nanos(), loop.busyNanos() - scheduler.bulkNanos(), wait);
   }
 
   /** How many shards it leads. Any thread may ask. */

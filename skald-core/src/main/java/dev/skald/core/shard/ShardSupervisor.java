@@ -234,7 +234,11 @@ final class ShardSupervisor {
   }
 
   void endSecond(long millis) {
-    counters.endSecond(millis, shard == null ? 0 : shard.queueDelayMillis());
+    counters.endSecond(millis, queueDelayMillis());
+  }
+
+  long queueDelayMillis() {
+    return shard == null ? 0 : shard.queueDelayMillis();
   }
 
   void assumeLost(int node) {

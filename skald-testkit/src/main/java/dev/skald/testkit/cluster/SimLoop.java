@@ -50,8 +50,10 @@ final class SimLoop implements Loop {
   /** What has been spent beyond whole microseconds. */
   private double spareMicros;
 
-  // What has been spent since the last sample, and the share of the time before it.
   private double spentMicros;
+
+  // What had been spent at the last sample, and the share of the time before it.
+  private double sampledSpentMicros;
   private long sampledAtMicros;
   private double busyShare;
 
@@ -174,14 +176,19 @@ final class SimLoop implements Loop {
     }
   }
 
+  @Override
+  public long busyNanos() {
+    return (long) (spentMicros * 1000);
+  }
+
   /** Each loop stands for one core. */
   @Override
   public double coreShortage() {
     long elapsed = time.micros() - sampledAtMicros;
     if (elapsed >= SAMPLE_MICROS) {
-      busyShare = (busyShare + Math.min(1, spentMicros / elapsed)) / 2;
+      busyShare = (busyShare + Math.min(1, (spentMicros - sampledSpentMicros) / elapsed)) / 2;
       sampledAtMicros += elapsed;
-      spentMicros = 0;
+      sampledSpentMicros = spentMicros;
     }
     return Math.pow(busyShare, cluster.layout().loops());
   }
