@@ -32,7 +32,7 @@ A router that is cold or still opening its links first said "not ready", which l
 
 ## Results
 
-`bin/simulate --peak 600 --routers 30 --round-trip 2500` gives the whole peak to one-loop hosts, with writes of 100 µs. `--poor` makes writes 350 µs and other work twice as dear, spreads machines' speeds by a third, and
+`bin/simulate --peak 600 --routers 30 --round-trip 2500` gives the whole peak to one-loop hosts, with writes of 100 µs. `--machines POOR` makes writes 350 µs and other work twice as dear, spreads machines' speeds by a third, and
 stops each for a fifth of the time, routers too. `--then` causes a mishap that nobody is told of, and measures again from 3 s later. Every checkout finished. These runs came before spacing by the round trip.
 
 | hosts; routers and their cores | p50, p99 in ms | a router dies | then a host dies | one is three times slower |

@@ -17,9 +17,11 @@ import dev.skald.tidewell.Checkout;
 import dev.skald.tidewell.Customer;
 import dev.skald.tidewell.Tidewell;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.random.RandomGenerator;
@@ -31,7 +33,7 @@ import java.util.stream.Stream;
  */
 final class Peak {
   static final String HEADING =
-      "hosts routers         period | finished %  p50 ms  p99 ms | writes/s a host  links";
+      "hosts routers         period | finished %  p50 ms  p99 ms   p99.9 | writes/s a host  links";
 
   /** What may happen once the first period has been measured. Nobody is told of it. */
   enum Mishap {
@@ -40,20 +42,18 @@ final class Peak {
     /** Three hosts that replicate together become three times slower. */
     TRIO_SLOWS,
     /** Likewise, one router. */
-    ROUTER_SLOWS
+    ROUTER_SLOWS,
+    /** From then on, a router and one host in thirty are stopped and started every few seconds. */
+    ROLL
   }
-
-  /** A write costs its sender about 35 µs, and the network's and the reader's shares count too. */
-  private static final Costs COSTS =
-      new Costs(Costs.TYPICAL.turn(), Costs.TYPICAL.request(), 100, Costs.TYPICAL.kilobyte());
-
-  /** The worst machines that were tried, whose packets go through tunnels on their own cores. */
-  private static final Costs POOR_COSTS = new Costs(18, 30, 350, 12);
 
   private static final int PROVIDER_MILLIS = 300;
   private static final int EVENT_BATCH = 200;
   private static final int SETTLE_MILLIS = 1000;
   private static final int RECOVERY_MILLIS = 3000;
+  private static final int WAVES = 30;
+  private static final int WAVE_MILLIS = 3000;
+  private static final int NOTICE_MILLIS = 1000;
 
   /** A checkout that has not ended this long after the last measured one began is a miss. */
   private static final int TAIL_MILLIS = 1500;
@@ -64,6 +64,7 @@ final class Peak {
   private final RandomGenerator random;
   private final boolean prefixed;
   private final Costs costs;
+  private final Set<Node> stopping = new HashSet<>();
   private Period period = new Period();
   private long ids;
 
@@ -74,9 +75,9 @@ final class Peak {
     int answered;
 
     /** Beyond the provider's own time. A miss counts as an endless wait. */
-    double waitMillis(int percentile) {
+    double waitMillis(double percentile) {
       waitsMicros.sort(null);
-      int rank = begun * percentile / 100;
+      int rank = (int) (begun * percentile / 100);
       return rank < waitsMicros.size()
           ? waitsMicros.get(rank) / 1000.0 - PROVIDER_MILLIS
           : Double.POSITIVE_INFINITY;
@@ -84,7 +85,7 @@ final class Peak {
   }
 
   /** Starts the load, and lets it settle. */
-  Peak(Site site, boolean poor, boolean prefixed, int checkouts, int events) {
+  Peak(Site site, Machines machines, boolean prefixed, int checkouts, int events) {
     this.site = site;
     this.prefixed = prefixed;
     App app = Tidewell.app(Provider.ADDRESS);
@@ -92,12 +93,8 @@ final class Peak {
     time = cluster.time();
     random = cluster.newRandom();
     cluster.outside().serve(Provider.ADDRESS.getHost(), this::charge);
-    costs = poor ? POOR_COSTS : COSTS;
-    if (poor) {
-      Site.spoil(cluster, costs);
-    } else {
-      cluster.nodes().forEach(node -> node.setCosts(costs));
-    }
+    costs = machines.costs;
+    machines.applyTo(cluster, site);
     repeat(checkouts, this::checkout);
     repeat((double) events / EVENT_BATCH, this::track);
     time.runFor(SETTLE_MILLIS);
@@ -109,6 +106,7 @@ final class Peak {
       case HOST_DIES -> cluster.node(site.hosts() / 2).losePower();
       case ROUTER_DIES -> site.routersOf(cluster).getFirst().losePower();
       case ROUTER_SLOWS -> site.routersOf(cluster).getLast().setCosts(costs.times(3));
+      case ROLL -> roll(0);
       case TRIO_SLOWS ->
           cluster
               .topology()
@@ -117,6 +115,41 @@ final class Peak {
               .forEach(node -> cluster.node(node).setCosts(costs.times(3)));
     }
     time.runFor(RECOVERY_MILLIS);
+  }
+
+  private void roll(int wave) {
+    for (int host = wave % WAVES; host < site.hosts(); host += WAVES) {
+      restart(cluster.node(host));
+    }
+    if (site.routers() > 1) {
+      restart(site.routersOf(cluster).get(wave % site.routers()));
+    }
+    time.afterMillis(WAVE_MILLIS, () -> roll(wave + 1));
+  }
+
+  private void restart(Node node) {
+    if (node.up() && stopping.add(node)) {
+      node.host().retire();
+      time.afterMillis(NOTICE_MILLIS, () -> stopWhenIdle(node));
+    }
+  }
+
+  private void stopWhenIdle(Node node) {
+    if (node.host().leading() > 0 || !node.host().tier().unused() || node.holdsRequests()) {
+      time.afterMillis(10, () -> stopWhenIdle(node));
+      return;
+    }
+    node.crash();
+    // Those that have connections to it see them break.
+    for (Node other : cluster.nodes()) {
+      if (site.routers() == 0
+          || Math.max(node.index(), other.index()) >= site.hosts()
+          || node.index() / 3 == other.index() / 3) {
+        other.suspect(node.index());
+      }
+    }
+    time.afterMillis(NOTICE_MILLIS, node::start);
+    time.afterMillis(2 * NOTICE_MILLIS, () -> stopping.remove(node));
   }
 
   /** Measures the checkouts that begin in that time, and gives a line for {@link #HEADING}. */
@@ -130,13 +163,14 @@ final class Peak {
     time.runUntil(() -> measured.answered == measured.begun, TAIL_MILLIS);
     return String.format(
         Locale.ROOT,
-        "%5d %7d %14s | %10.1f %7.0f %7.0f | %15.0f %6d",
+        "%5d %7d %14s | %10.1f %7.0f %7.0f %7.0f | %15.0f %6d",
         site.hosts(),
         site.routers(),
         name,
         100.0 * measured.waitsMicros.size() / measured.begun,
         measured.waitMillis(50),
         measured.waitMillis(99),
+        measured.waitMillis(99.9),
         traffic.writes() * 1000.0 / millis / site.hosts(),
         traffic.mostLinksOfAHost());
   }
@@ -207,7 +241,7 @@ final class Peak {
   private Node anyNode() {
     List<Node> entrances = site.entrancesOf(cluster);
     Node node = entrances.get(random.nextInt(entrances.size()));
-    return node.up() ? node : anyNode();
+    return node.up() && !stopping.contains(node) ? node : anyNode();
   }
 
   private static String anyKey(RandomGenerator random) {

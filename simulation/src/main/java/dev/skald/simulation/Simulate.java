@@ -142,9 +142,10 @@ public final class Simulate implements Callable<Integer> {
   int routerLoops = Site.ROUTER_LOOPS;
 
   @Option(
-      names = "--poor",
-      description = "With --peak, gives machines uneven speeds, dear writes and stolen time.")
-  boolean poor;
+      names = "--machines",
+      paramLabel = "KIND",
+      description = "With --peak, one of: ${COMPLETION-CANDIDATES}.")
+  Machines machines = Machines.SOUND;
 
   @Option(
       names = "--then",
@@ -248,7 +249,7 @@ public final class Simulate implements Callable<Integer> {
     System.out.println(Peak.HEADING);
     for (int size : peak) {
       Site site = new Site(size, loops, routers, routerLoops, roundTripMicros);
-      Peak load = new Peak(site, poor, prefixed, checkouts, events);
+      Peak load = new Peak(site, machines, prefixed, checkouts, events);
       System.out.println(load.measure("at first", millis));
       for (Peak.Mishap mishap : mishaps) {
         load.suffer(mishap);

@@ -349,7 +349,7 @@ public final class Node {
       SimLoop loop = loops.get(index);
       loop.take(
           () -> {
-            loop.spend(costs.kilobyte() * frame.length / 1000);
+            loop.read(from, frame);
             current.worker(index).receive(from, frame);
           });
     }

@@ -45,6 +45,8 @@ final class SimLoop implements Loop {
   /** The peers that this round has written to. */
   private final BitSet writtenTo = new BitSet();
 
+  private final BitSet readFrom = new BitSet();
+
   private long busyUntilMicros;
 
   /** What has been spent beyond whole microseconds. */
@@ -120,6 +122,8 @@ final class SimLoop implements Loop {
     }
     roundDue = true;
     writtenTo.clear();
+    readFrom.clear();
+    spend(node.costs().round());
     for (int waiting = inbox.size(); waiting > 0 && worker != null; waiting--) {
       inbox.remove().run();
     }
@@ -222,6 +226,14 @@ final class SimLoop implements Loop {
   @Override
   public void schedule(long delayMillis, Runnable task) {
     time.afterMicros(Math.clamp(delayMillis, 0, Integer.MAX_VALUE) * 1000L + 1, () -> take(task));
+  }
+
+  /** Spends what it takes to read that frame. */
+  void read(int from, byte[] frame) {
+    Costs costs = node.costs();
+    boolean shared = from == node.index() || readFrom.get(from);
+    spend((shared ? 0 : costs.read()) + costs.kilobyte() * frame.length / 1000);
+    readFrom.set(from);
   }
 
   @Override
