@@ -410,7 +410,8 @@ final class Node {
     if (!alone(config)) {
       long noticeEnd = System.nanoTime() + NOTICE.toNanos();
       host.retire();
-      if (!await(HAND_OVER, () -> host.leading() == 0 && host.tier().unused())) {
+      if (!await(HAND_OVER, () -> host.handedOver() && host.tier().unused())
+          && host.leading() > 0) {
         LOG.warn("Stopping as the leader of {} shard(s) that no peer took", host.leading());
       }
       await(NOTICE, () -> System.nanoTime() - noticeEnd >= 0);

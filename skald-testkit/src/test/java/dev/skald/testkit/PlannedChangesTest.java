@@ -120,7 +120,7 @@ class PlannedChangesTest {
 
   @Test
   void aStopAndTheClaimAfterTheRestart() {
-    sellThrough(1500, () -> first.host().retire(), () -> first.host().leading() == 0);
+    sellThrough(1500, () -> first.host().retire(), () -> first.host().handedOver());
     first.crash();
     sellThrough(4000, first::start, () -> first.host().leading() > 0);
   }
@@ -174,27 +174,75 @@ class PlannedChangesTest {
 
   @Test
   void norDoAnswersThatAreAlwaysSlow() {
-    AtomicInteger asked = new AtomicInteger();
-    serveDeclines(
-        () -> {
-          asked.incrementAndGet();
-          return 4000;
-        });
+    assertThat(mostHeldUpBy(() -> operator.tell("lead-nothing", first))).isLessThan(2);
+    assertThat(first.host().leading()).isZero();
+    assertDeclined("s", 100);
+  }
 
+  @Test
+  void butTheyDoInAMove() {
+    int follower = cluster.topology().shards().getFirst().nodes().getLast();
+    int most = mostHeldUpBy(() -> operator.tell("drain", cluster.node(follower)));
+
+    OpenBug.expect(
+        "A service is held while its last attempts end",
+        () -> assertThat(most).isLessThan(8),
+        () -> assertThat(most).isBetween(15, 25));
+  }
+
+  @Test
+  void aHandOverWaitsForNoAnswerAndRepeatsNoCall() {
+    AtomicInteger asked = handOverWithCallsInFlight();
+
+    assertDeclined("s", 10);
+    assertThat(asked).hasValue(10);
+  }
+
+  @Test
+  void ifTheFormerLeaderDiesItsCallsAreSoonRepeatedAndStayInDoubt() {
+    AtomicInteger asked = handOverWithCallsInFlight();
+    first.crash();
+
+    assertThat(cluster.time().runUntil(() -> asked.get() == 20, 1500)).isTrue();
+    cluster.time().runFor(10_000);
+    var saga = Json.tree(cluster.ask(gateway, Request.inspect("sale", "s0")).body());
+    assertThat(saga.path("status").asString()).isNotEqualTo("compensated");
+  }
+
+  private AtomicInteger handOverWithCallsInFlight() {
+    AtomicInteger asked = countDeclines(8000);
+    for (int sale = 0; sale < 10; sale++) {
+      gateway.submit(List.of(start("s" + sale)), answers -> {});
+    }
+    operator.tell("lead-nothing", first);
+    assertThat(cluster.time().runUntil(() -> first.host().leading() == 0, 2000)).isTrue();
+    assertThat(asked).hasValue(10);
+    assertThat(first.host().handedOver()).isFalse();
+    return asked;
+  }
+
+  private int mostHeldUpBy(Runnable change) {
+    AtomicInteger asked = countDeclines(4000);
     IntSummaryStatistics waiting = new IntSummaryStatistics();
     for (int sales = 0; sales < 100; sales++) {
       if (sales == 30) {
-        operator.tell("lead-nothing", first);
+        change.run();
       }
       waiting.accept(sales - asked.get());
       gateway.submit(List.of(start("s" + sales)), answers -> {});
       cluster.time().runFor(200);
     }
+    return waiting.getMax();
+  }
 
-    OpenBug.expect(
-        "A service is held while its last attempts end",
-        () -> assertThat(waiting.getMax()).isLessThan(8),
-        () -> assertThat(waiting.getMax()).isBetween(15, 25));
+  private AtomicInteger countDeclines(long bankMillis) {
+    AtomicInteger asked = new AtomicInteger();
+    serveDeclines(
+        () -> {
+          asked.incrementAndGet();
+          return bankMillis;
+        });
+    return asked;
   }
 
   private Node settledLeader() {

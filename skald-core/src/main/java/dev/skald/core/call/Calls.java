@@ -116,6 +116,11 @@ public final class Calls implements CallIntake {
   private boolean anyInherited;
 
   private final WindDown windDown = new WindDown();
+
+  /** Whether the change that it winds down for lets it pass answers on to its successor. */
+  private boolean passesOn;
+
+  private AnswersAwaited awaited = new AnswersAwaited();
   private final KeyAges ages;
   private final Outcomes outcomes;
   private final RunnerInquiries inquiries;
@@ -162,7 +167,7 @@ public final class Calls implements CallIntake {
   /** An earlier leader's attempt is repeated from a row, as one that has failed is. */
   private boolean mustSpill(Slot oldest) {
     return resident.bytes() > context.mostResidentBytes
-        || (oldest.number <= lastInherited && context.hasRoom());
+        || (oldest.number <= lastInherited && context.hasRoom() && !awaited.any(ranAt));
   }
 
   private Throttle service(String name) {
@@ -261,7 +266,7 @@ public final class Calls implements CallIntake {
       any = false;
       for (int i = 0; i < advanced; i++) {
         Throttle throttle = throttles.get(i);
-        Throttle.Choice choice = windDown.holds(throttle, ranAt) ? null : throttle.next(ranAt);
+        Throttle.Choice choice = next(throttle);
         if (choice != null) {
           mark(choice, listener);
           any = true;
@@ -271,6 +276,16 @@ public final class Calls implements CallIntake {
     for (int i = 0; i < advanced; i++) {
       throttles.get(i).askForPermits();
     }
+  }
+
+  private Throttle.@Nullable Choice next(Throttle throttle) {
+    if (!windDown.holds(throttle, ranAt)) {
+      return throttle.next(ranAt);
+    }
+    // More would spill those in flight, whose answers could then not be passed on.
+    return passesOn && resident.bytes() < context.mostResidentBytes / 2
+        ? throttle.nextNew(call -> throttle.calls.codeOf(call).isOneRequest(), ranAt)
+        : null;
   }
 
   private void mark(Throttle.Choice choice, Listener listener) {
@@ -403,7 +418,10 @@ public final class Calls implements CallIntake {
 
   /** Whether {@link #settle} has anything to do. */
   public boolean hasOutcomes() {
-    return !ended.isEmpty() || !tasks.isEmpty() || inquiries.anyEnded();
+    return !ended.isEmpty()
+        || !tasks.isEmpty()
+        || inquiries.anyEnded()
+        || !awaited.arrived.isEmpty();
   }
 
   /** Gives attempts their answers and records how they have ended, while the batch has room. */
@@ -413,6 +431,10 @@ public final class Calls implements CallIntake {
     while (hasOutcomes() && context.hasRoom()) {
       if (inquiries.anyEnded()) {
         inquiries.finishNext();
+        continue;
+      }
+      if (!awaited.arrived.isEmpty() && ended.isEmpty()) {
+        adopt(awaited.arrived.remove(), now);
         continue;
       }
       if (ended.isEmpty()) {
@@ -432,11 +454,25 @@ public final class Calls implements CallIntake {
       settling.add(flight);
       context.afterEventualCommit(settling::remove);
       // An inherited attempt was never counted here. Its first leader's permits still cover it.
-      if (flight.throttle.calls.equals(flight.calls())) {
+      if (flight.throttle.calls.equals(flight.calls()) && !(flight instanceof PassedAttempt)) {
         flight.throttle.ended(flight, ending, now);
       }
       flight.calls().remove(flight.slot());
       resolutions.ended(flight, ending, listener);
+    }
+  }
+
+  /** A call that is still resident, with the very same mark, has had no other attempt. */
+  private void adopt(LateAnswer answer, long now) {
+    Slot slot = resident.get(answer.number());
+    if (slot != null
+        && !slot.taken
+        && LateAnswer.markOf(slot) == answer.mark()
+        && !context.restores.doubts(slot.call.epoch())) {
+      PassedAttempt flight = PassedAttempt.of(home, service(slot.service), slot, answer, now);
+      flight.calls().take(slot);
+      track(flight);
+      flight.end(null);
     }
   }
 
@@ -581,10 +617,29 @@ public final class Calls implements CallIntake {
 
   /**
    * Says whether the leader may end with no answer lost, or has waited for that as long as it may.
-   * New attempts are held back for as long as this keeps being asked.
+   * New attempts are held back for as long as this keeps being asked. If it is going to {@link
+   * #passOn} answers, those attempts are neither held back nor waited for.
    */
-  public boolean windDown(long mostMillis) {
-    return windDown.isOver(flights, context.loop.millis(), mostMillis);
+  public boolean windDown(long mostMillis, boolean passesOn) {
+    this.passesOn = passesOn;
+    long now = context.loop.millis();
+    List<InFlightCall> waitedFor =
+        passesOn ? flights.stream().filter(flight -> !flight.canBePassedOn()).toList() : flights;
+    return windDown.isOver(waitedFor, awaited.any(now), now, mostMillis);
+  }
+
+  /** Just before {@link #close}, once all its batches have committed. */
+  public AnswersOwed passOn(int term, int successor) {
+    List<InFlightCall> owed =
+        flights.stream()
+            .filter(flight -> passesOn && flight.canBePassedOn() && flight.launched())
+            .toList();
+    return new AnswersOwed(context, term, successor, owed, ended);
+  }
+
+  /** Before anything else, has it take the last leader's answers rather than repeat those calls. */
+  public void await(AnswersAwaited answers) {
+    awaited = answers;
   }
 
   /** Before {@link #close}, sets aside the attempts, but for one whose code has hung. */

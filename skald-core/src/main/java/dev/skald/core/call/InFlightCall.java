@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt at a call. It is {@linkplain #prepare prepared} in the batch that marks the call as
  * possibly made, and {@linkplain #launch launched} once that batch has committed.
  */
-abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
+abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttempt {
   /** The HTTP client times out first, since only it can tell whether a request left. */
   static final long DEADLINE_GRACE_MILLIS = 100;
 
@@ -183,6 +183,10 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
     return home;
   }
 
+  boolean launched() {
+    return deadline != Long.MAX_VALUE;
+  }
+
   long launchedAt() {
     return launchedAt;
   }
@@ -223,6 +227,25 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
       noteLeftOpen(); // An uncounted attempt's failure could pass for the end of this one.
     }
     note(marked(trail()));
+  }
+
+  /** In place of {@link #prepare} and {@link #launch}. It learns only how to go on from a failure. */
+  final void wasLaunchedElsewhere() {
+    launchedAt = deadline = markedAt;
+    try {
+      home.context.user.runFirmly(call.owner(), input, this::decode);
+    } catch (Failure unreadable) {
+      policy = policy.withMaxAttempts(0);
+    }
+  }
+
+  /** Whether its end can be recorded by the next leader, as a {@link PassedAttempt}. */
+  final boolean canBePassedOn() {
+    return this instanceof HttpAttempt
+        && slot.row == null
+        && !earlierInDoubt()
+        && earlierRequests.isEmpty()
+        && !restored;
   }
 
   private Action<Object, Object> decode() throws Failure {
@@ -313,7 +336,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
     slot = kept;
     if (ended) {
       next.onEnd.accept(this);
-    } else if (deadline == Long.MAX_VALUE) {
+    } else if (!launched()) {
       next.context.afterCommit(this::launch);
     }
   }
@@ -321,7 +344,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt {
   /** Its leader has ended, so nothing more of it may begin. */
   void orphan() {
     close();
-    ended |= deadline == Long.MAX_VALUE;
+    ended |= !launched();
   }
 
   /** Whether an attempt that has lost its leader is over. */

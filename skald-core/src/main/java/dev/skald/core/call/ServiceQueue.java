@@ -21,6 +21,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class ServiceQueue implements Row {
   private static final CallQueue[] KINDS = CallQueue.values();
 
   private static final int KEYS_PER_PAGE = 1024;
+  private static final int MOST_PASSED_OVER = 128;
 
   /** A rate with a fraction is saved as that of a shard so many times the size. */
   private static final int FRACTION_SCALE = 1024;
@@ -445,6 +447,15 @@ final class ServiceQueue implements Row {
   @Nullable Slot firstNew() {
     Key row = firstDue(CallQueue.NEW);
     return row != null ? slotOf(row) : fresh.peek();
+  }
+
+  /** The oldest new call that is resident and passes the test, unless many are ahead of it. */
+  @Nullable Slot firstResident(Predicate<Call> test) {
+    return fresh.stream()
+        .limit(MOST_PASSED_OVER)
+        .filter(slot -> test.test(slot.call))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Whether any call waits for an attempt, or may do so. */

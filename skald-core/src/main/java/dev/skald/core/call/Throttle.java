@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +187,7 @@ final class Throttle {
         && (permits == null || call.purpose() != Call.Purpose.UNDO);
   }
 
-  private Window windowOf(Call call) {
+  Window windowOf(Call call) {
     Map<String, Window> windows = call.purpose() == Call.Purpose.UNDO ? undoWindows : actionWindows;
     Window known = windows.get(call.action());
     return known != null
@@ -317,6 +318,21 @@ final class Throttle {
     stepsInARow = held == null ? 0 : stepsInARow + 1;
     held = held != null ? held : firstOf(heldTurns, now);
     return held != null ? held : fresh;
+  }
+
+  /** As {@link #next}, but only among the new calls that {@code mayGo}. The rest keep their places. */
+  @Nullable Choice nextNew(Predicate<Call> mayGo, long now) {
+    Slot slot = calls.firstResident(mayGo);
+    if (slot == null
+        || !context.hasRoom()
+        || !bodies.hasRoom()
+        || (permits != null && !permits.any())
+        || !pacer.hasRoomForNew()) {
+      return null;
+    }
+    Call call = calls.get(slot);
+    Window window = windowOf(call);
+    return window.room(now) > 0 ? new Choice(this, CallQueue.NEW, slot, call, window) : null;
   }
 
   /** The first new call, if its window has room. It holds back any that can't go soon. */

@@ -18,20 +18,23 @@ final class WindDown {
   private long since;
   private long lapsesAt = Long.MIN_VALUE;
 
-  /** Begins or continues it. Returns whether nothing is in flight, or the wait is used up. */
-  boolean isOver(List<InFlightCall> flights, long now, long mostMillis) {
+  /**
+   * Begins or continues it. Returns whether nothing is in flight, here or {@code elsewhere}, or the
+   * wait is used up.
+   */
+  boolean isOver(List<InFlightCall> flights, boolean elsewhere, long now, long mostMillis) {
     if (now >= lapsesAt) {
       since = now;
     }
     lapsesAt = now + LAPSE_MILLIS;
     long left = since + mostMillis - now;
-    long longest = 0;
+    long longest = elsewhere ? left : 0;
     for (InFlightCall flight : flights) {
       long remaining = flight.markedAt + allowed(flight.window.usualMillis()) - now;
       longest = Math.max(longest, remaining < 0 ? left : remaining); // A late one may take it all.
     }
     expectedWait = Math.min(longest, left);
-    return flights.isEmpty() || left <= 0;
+    return (flights.isEmpty() && !elsewhere) || left <= 0;
   }
 
   boolean holds(Throttle service, long now) {

@@ -59,7 +59,9 @@ public final class Frames {
     /** Frames of any kinds and origins, on their way to a router or from one. */
     BUNDLE,
     /** A leader that can't keep up asks the shard's preferred leader to claim it. */
-    RECALL;
+    RECALL,
+    /** A former leader tells its successor how a call has ended, or that some have yet to. */
+    LATE_ANSWER;
 
     /** Whether it goes from one shard to another's leader, and begins with its source. */
     public boolean isRedirected() {
@@ -70,7 +72,7 @@ public final class Frames {
     public boolean relayed() {
       return switch (this) {
         case REPLICATION, ADD_LEARNER, SPLIT_NOTICE, RELAY, PROBE -> false;
-        case MOVE_POLL, MOVE_STATUS, CLAIM, RECALL, GREETING, BUNDLE -> false;
+        case MOVE_POLL, MOVE_STATUS, CLAIM, RECALL, LATE_ANSWER, GREETING, BUNDLE -> false;
         default -> true;
       };
     }

@@ -312,6 +312,11 @@ public final class Host {
     return workers.stream().mapToInt(worker -> worker.shards().leading()).sum();
   }
 
+  /** Whether it leads nothing, and a stop would lose no call's answer. */
+  public boolean handedOver() {
+    return workers.stream().allMatch(worker -> worker.shards().handedOver());
+  }
+
   /** What it tells the directory of each shard that it leads. */
   public Map<Integer, Leadership> leaderships() {
     Map<Integer, Leadership> all = new TreeMap<>();

@@ -1,5 +1,7 @@
 package dev.skald.core.leader;
 
+import dev.skald.core.call.AnswersAwaited;
+import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.call.Calls;
 import dev.skald.core.call.Survivors;
 import dev.skald.core.channel.BadMessageException;
@@ -500,8 +502,16 @@ public final class Leader {
   }
 
   /** See {@link Calls#windDown}. */
-  public boolean windDownCalls(long mostMillis) {
-    return calls.windDown(mostMillis);
+  public boolean windDownCalls(long mostMillis, boolean passesOn) {
+    return calls.windDown(mostMillis, passesOn);
+  }
+
+  public AnswersOwed passAnswersOn(int term, int successor) {
+    return calls.passOn(term, successor);
+  }
+
+  public void await(AnswersAwaited answers) {
+    calls.await(answers);
   }
 
   public void inherit(Survivors survivors) {

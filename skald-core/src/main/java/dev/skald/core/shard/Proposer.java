@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.call.Survivors;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.leader.Stoppages;
@@ -18,6 +19,7 @@ import dev.skald.core.state.UnreadableRowException;
 import dev.skald.core.time.TimeCheck;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,7 @@ final class Proposer {
   private final Supplier<Speculation> speculations;
   private final Supplier<byte[]> migration;
   private final Stoppages stoppages;
+  private final Consumer<AnswersOwed> onHandOver;
 
   /** Null once the term is over, and while an entry of the last speculation is still to commit. */
   private @Nullable Speculation speculation;
@@ -104,7 +107,9 @@ final class Proposer {
       CheckpointPolicy checkpoints,
       Supplier<Speculation> speculations,
       Supplier<byte[]> migration,
-      Stoppages stoppages) {
+      Stoppages stoppages,
+      Consumer<AnswersOwed> onHandOver) {
+    this.onHandOver = onHandOver;
     this.stoppages = stoppages;
     this.node = node;
     this.term = term;
@@ -210,6 +215,7 @@ final class Proposer {
       dropSpeculation(node);
       propose(split);
     } else if (successor != Replica.NOBODY) {
+      onHandOver.accept(leader.passAnswersOn(term, successor));
       end(successor);
       replica.transferTo(successor);
     }
@@ -343,7 +349,7 @@ final class Proposer {
     }
     current.leader().tick();
     current.archiver().tick();
-    BooleanSupplier woundDown = () -> current.leader().windDownCalls(WIND_DOWN_MILLIS);
+    BooleanSupplier woundDown = () -> current.leader().windDownCalls(WIND_DOWN_MILLIS, false);
     if (free && unchanging(current) && !checkpoints.backlogged()) {
       current.splitter().tick(woundDown);
     }

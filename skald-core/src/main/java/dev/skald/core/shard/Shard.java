@@ -2,6 +2,8 @@ package dev.skald.core.shard;
 
 import dev.skald.core.archive.Segmenter;
 import dev.skald.core.backup.Archived;
+import dev.skald.core.call.AnswersAwaited;
+import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.context.Context;
 import dev.skald.core.environment.Environment;
@@ -42,6 +44,7 @@ import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +78,8 @@ final class Shard implements Replica.Owner {
   private final MissedDeletions deletions;
   private final RetainedCut retainedCut;
   private final HungCode hungCode = new HungCode();
+  private final AnswersAwaited awaited = new AnswersAwaited();
+  private final List<AnswersOwed> owed = new ArrayList<>();
   private final Stoppages stoppages;
   private final LeaderStarts leaderStarts;
   private final long lastIndexAtOpen;
@@ -257,6 +262,7 @@ final class Shard implements Replica.Owner {
       case MOVE_POLL, MOVE_STATUS -> reconfiguration.receive(node, kind, frame);
       case CLAIM -> placement.claimedBy(node, spec);
       case RECALL -> placement.recalled();
+      case LATE_ANSWER -> awaited.receive(frame, loop.millis());
       case SPLIT_NOTICE -> checkpoints.hurry();
       default -> leaderFrames.receive(speculation(), node, kind, frame);
     }
@@ -269,7 +275,15 @@ final class Shard implements Replica.Owner {
     replica.flush();
   }
 
+  /** Whether it has handed over, and its successor still waits for the answers to some calls. */
+  boolean owesAnswers() {
+    return !owed.isEmpty();
+  }
+
   void beginRound(Scheduler scheduler) {
+    for (int i = 0; i < owed.size(); i++) {
+      owed.get(i).send();
+    }
     if (proposer != null) {
       scheduler.offer(proposer.beginRound(reconfiguration.ended()), onDamage);
     }
@@ -396,7 +410,8 @@ final class Shard implements Replica.Owner {
             checkpoints,
             () -> newSpeculation(term),
             () -> Migration.nextBatch(state, spec, loop),
-            stoppages);
+            stoppages,
+            owed::add);
     if (Migration.isDue(state)) {
       if (env.catalog().hasPrefixes()) {
         throw new IllegalStateException("This build can't run here. " + Migration.NO_PREFIXES);
@@ -420,6 +435,7 @@ final class Shard implements Replica.Owner {
     }
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
     Leader leader = new Leader(context, stoppages);
+    leader.await(awaited);
     leader.onCutToKeep(
         number ->
             retainedCut.take(
@@ -582,6 +598,11 @@ final class Shard implements Replica.Owner {
     if (leads() && counters.strained()) {
       placement.recallPreferred(spec);
     }
+    owed.forEach(AnswersOwed::tick);
+    owed.removeIf(AnswersOwed::isSettled);
+    if (!leads()) {
+      awaited.forgetIfLapsed(loop.millis());
+    }
     hungCode.forgetOld(loop.millis());
     hungCode.forgetResumed(env.slowCode(), state);
     if (proposer != null) {
@@ -621,7 +642,8 @@ final class Shard implements Replica.Owner {
       return successor;
     }
     long mostMillis = own == Willingness.LEAVING ? LAST_CALLS_MILLIS : Proposer.WIND_DOWN_MILLIS;
-    if (current.leader().windDownCalls(mostMillis)) {
+    boolean passesOn = env.clusterMap().agreement().writes(Format.V6);
+    if (current.leader().windDownCalls(mostMillis, passesOn)) {
       return successor;
     }
     placement.keepClaimOf(successor);

@@ -44,6 +44,7 @@ public final class ShardRunner {
 
   // For other threads, as of the last tick.
   private volatile int leading;
+  private volatile boolean handedOver;
   private volatile Map<Integer, Leadership> leaderships = Map.of();
 
   /** It runs the shards that the {@code saved} map puts on this node, in a slot that it owns. */
@@ -181,11 +182,13 @@ public final class ShardRunner {
     replicas.leaderStarts.tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     int led = 0;
+    boolean owes = false;
     List<ReplicaHealth> members = new ArrayList<>();
     Map<Integer, Leadership> taking = new TreeMap<>();
     for (ShardSupervisor supervisor : replicas.all()) {
       supervisor.tick(willingness);
       led += supervisor.test(Shard::leads) ? 1 : 0;
+      owes |= supervisor.test(Shard::owesAnswers);
       if (supervisor.spec().isOn(env.node())) {
         members.add(supervisor.health());
       }
@@ -203,6 +206,7 @@ public final class ShardRunner {
     }
     env.shares().addLeaders(led - leading);
     leading = led;
+    handedOver = led == 0 && !owes;
     leaderships = taking;
     return members;
   }
@@ -220,6 +224,11 @@ public final class ShardRunner {
   /** How many shards it leads. Any thread may ask. */
   public int leading() {
     return leading;
+  }
+
+  /** Whether it leads nothing, and has passed on its calls' last answers. Any thread may ask. */
+  public boolean handedOver() {
+    return handedOver;
   }
 
   /** Each shard that it leads and that is not about to regroup, by id. Any thread may ask. */

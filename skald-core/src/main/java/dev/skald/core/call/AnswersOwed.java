@@ -1,0 +1,73 @@
+package dev.skald.core.call;
+
+import dev.skald.core.context.Context;
+import dev.skald.core.frame.Frames;
+import dev.skald.model.wire.Output;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * The attempts that a leader had in flight as it handed its shard over. Its node reads their
+ * answers, and tells the successor's {@link AnswersAwaited} how each has ended. So a hand-over
+ * neither waits for them nor leaves them in doubt. Nothing is sent twice: a call whose answer is
+ * lost is repeated, as after a failure.
+ */
+public final class AnswersOwed {
+  private final Context context;
+  private final int term;
+  private final int successor;
+  private final Set<InFlightCall> open;
+  private final int total;
+
+  /** The former leader's queue, to which its attempts still add themselves. */
+  private final Queue<InFlightCall> ended;
+
+  AnswersOwed(
+      Context context,
+      int term,
+      int successor,
+      List<InFlightCall> flights,
+      Queue<InFlightCall> ended) {
+    this.context = context;
+    this.term = term;
+    this.successor = successor;
+    this.ended = ended;
+    open = new HashSet<>(flights);
+    total = flights.size();
+    tick();
+  }
+
+  /** Tells the successor to go on waiting. */
+  public void tick() {
+    long now = context.loop.millis();
+    open.removeIf(flight -> !flight.ended() && now > flight.deadline());
+    if (!open.isEmpty()) {
+      context.loop.send(successor, newFrame().toBytes());
+    }
+  }
+
+  /** Passes on the answers that have come. It runs the application's code, which reads them. */
+  public void send() {
+    for (InFlightCall flight; (flight = ended.poll()) != null; ) {
+      if (open.remove(flight)) {
+        Slot slot = flight.slot();
+        long took = context.loop.millis() - flight.launchedAt();
+        Ending ending = flight.ending();
+        Output frame = newFrame();
+        new LateAnswer(slot.number, LateAnswer.markOf(slot), flight.call(), took, ending)
+            .writeTo(frame);
+        context.loop.send(successor, frame.toBytes());
+      }
+    }
+  }
+
+  public boolean isSettled() {
+    return open.isEmpty();
+  }
+
+  private Output newFrame() {
+    return Frames.start(Frames.Kind.LATE_ANSWER, context.shard.id(), 0).varint(term).varint(total);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.skald.core.call;
+
+import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
+
+/**
+ * How a resident call's first attempt has ended, on a node that has since handed its shard over.
+ *
+ * @param number the call's {@link Slot#number}
+ * @param mark the {@link #markOf} the call as it was logged, since numbers may be used again
+ * @param call the call as the attempt has left it
+ */
+record LateAnswer(long number, long mark, Call call, long tookMillis, Ending ending) {
+  private static final int APPLIED = 0;
+  private static final int REFUSED = 1;
+  private static final int FAILED = 2;
+  private static final Ending.Cause[] CAUSES = Ending.Cause.values();
+
+  static long markOf(Slot slot) {
+    Output out = new Output(slot.bytes);
+    slot.call.writeTo(out.string(slot.service));
+    return Bytes.hash(out.array(), 0, out.size());
+  }
+
+  static LateAnswer read(Input in) {
+    return new LateAnswer(in.varlong(), in.i64(), Call.read(in), in.varlong(), readEnding(in));
+  }
+
+  private static Ending readEnding(Input in) {
+    return switch (in.u8()) {
+      case APPLIED -> new Ending.Applied(in.bytes());
+      case REFUSED -> new Ending.Refused(in.string(), in.bool(), in.bool() ? in.string() : null);
+      case FAILED -> new Ending.Failed(in.string(), in.oneOf(CAUSES), in.varlong(), in.bool());
+      default -> throw new MalformedException("no attempt ends in that way");
+    };
+  }
+
+  void writeTo(Output out) {
+    call.writeTo(out.varint(number).i64(mark));
+    out.varint(tookMillis);
+    switch (ending) {
+      case Ending.Applied(byte[] result) -> out.u8(APPLIED).bytes(result);
+      case Ending.Refused(String reason, boolean keyChecked, String doubt) -> {
+        out.u8(REFUSED).string(reason).bool(keyChecked).bool(doubt != null);
+        if (doubt != null) {
+          out.string(doubt);
+        }
+      }
+      case Ending.Failed(String reason, Ending.Cause cause, long waitMillis, boolean neverSent) ->
+          out.u8(FAILED).string(reason).u8(cause.ordinal()).varint(waitMillis).bool(neverSent);
+      case Ending.HandedOver handedOver ->
+          throw new IllegalStateException("An action of one request has no successor");
+    }
+  }
+}
