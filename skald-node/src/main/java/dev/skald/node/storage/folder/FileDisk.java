@@ -13,7 +13,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,23 +129,13 @@ public final class FileDisk implements Disk {
     }
   }
 
-  private static @Nullable Object identityOf(Path file) throws IOException {
-    try {
-      return PinnedFile.keyOf(file);
-    } catch (NoSuchFileException e) {
-      throw new IOException(file + " has been deleted", e);
-    }
-  }
-
   private final class OpenFile implements File {
-    private final Path path;
-    private final @Nullable Object identity;
+    private final NamedFile name;
     private final FileChannel channel;
     private final boolean cached;
 
     OpenFile(Path path, FileChannel channel, boolean cached) throws IOException {
-      this.path = path;
-      identity = identityOf(path);
+      name = new NamedFile(path);
       this.channel = channel;
       this.cached = cached;
     }
@@ -186,9 +175,7 @@ public final class FileDisk implements Disk {
     @Override
     public void sync() throws IOException {
       channel.force(false);
-      if (!Objects.equals(identity, identityOf(path))) {
-        throw new IOException(path + " has been replaced");
-      }
+      name.check();
     }
 
     @Override
