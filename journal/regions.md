@@ -41,6 +41,7 @@ While no other leader could be elected, a leader that has been [suspended](suspe
 
 Followers already refuse a suspended leader's entries, so only the leader's own disk needed the guard. If the check fails, the leader forgets the entry as a crash would, and steps down. Followers of 0.5.0 do not refuse, so this waits for format 6.
 With the home lost and the third region 70 ms away, a checkout's p50 fell from 1,370 to 696 ms with five copies, and from 1,367 to 705 with three. A turn that reads the time still asks first.
+The question [has since gone](suspended-leaders.md#a-batch-counts-from-when-a-follower-took-it), and the entry is written at once.
 
 ## An election that never ended
 

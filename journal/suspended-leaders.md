@@ -129,3 +129,42 @@ A leader whose own wall clock shows that it has slept now makes the round trip f
 **Distrusting every predecessor was too much.** After any outage, a wait that had begun in its last second began anew. `late-signal-completes-expired-wait` pauses all nodes for 13 s, and all 60 approvals that came 3 s late were then taken.
 So a leader now distrusts the last batch only if it has seen none commit since it started, which is the case that had been listed. That leaves two rare ones in the known issues: a restart of every replica still lengthens such a wait,
 and a successor trusts a batch whose leader died before it could note its gap. A follower could settle both, by comparing each batch's time with its own clock as it arrives, and keeping the verdict in its log.
+
+## A batch counts from when a follower took it
+
+The distrust of a last batch had now broken twice, because it guessed from the *new* leader's history what the *old* one had done. `LastBatchTest` showed both cases, and two more:
+a suspension of under a second followed by a death, and answered sagas that were lengthened because a later batch had reached only the leader's disk. Eight of its nine cases failed. The ninth has one copy.
+
+**The rule.** A batch had begun by the time that a follower took it. Each new leader says what it knows of that in the entry that opens its term.
+
+| the new leader | its verdict |
+| --- | --- |
+| It took the batch from its maker. | Its own wall clock at that moment, and at most 2 s after the batch's dates. |
+| It found the batch on its disk, and a peer's report at the restart ended with it too. Or it knows that the batch committed. | None. One of two holders was a follower, and followers refuse a leader that has slept. |
+| Only its own disk is known to hold the batch. | The time of the election. |
+
+The verdict commits with the batch, so no death can part them, and it stays in the state until the next batch has turned it into a gap. The restart guard already gathers the reports, so no frame changed.
+A batch carries its first and last date, in nine bytes, and a gap covers those alone.
+
+| option | verdict |
+| --- | --- |
+| Each follower keeps its verdict in its own log | The maker of a batch has none, and is often the next leader, so verdicts would need a frame as well as a record. Not built. |
+| Distrust each last batch by a second | It needs no evidence at all, but makes waits late at every hand-over. Not built. |
+| The gap goes in the new leader's first batch | That was the second bug: the last batch commits before it. |
+| The gap covers a second around the batch's time | That was the fourth case. On a busy shard that loses power, the leader often has one batch more than its peers. |
+
+**A millisecond belongs to one batch.** A busy shard seals a batch and runs the next one's first turns in the same millisecond. Trusting that date could end a wait early, and distrusting it would lengthen an answered one.
+So sealing moves the leader's time on by one, to at most 2 ms ahead of its clocks.
+
+**What went.** The closing batch and its idle timer, since an idle replica's checkpoint shows the commit. The distrust after a restart.
+And [holding an entry off the leader's disk](regions.md#a-silent-replica) beside a silent replica, with its extra frame: such an entry is now like any other. Format 5 keeps 0.5.0's round trip.
+A move's last batch asks for the time first, since its group applies no later entry.
+
+**Tests.** `orItRestartsBeforeItHearsTheOnlyPeerThatWasLeft` had asserted that the entry never reached the disk. It now asserts that the saga still runs after 59 of its 60 s, where it had looked after 28.
+`StormTest` and `CommitTest` no longer hold entries. The fault `SUSPENSION` restarts a third of the nodes as they wake.
+
+**What remains,** all by reading:
+
+- A batch that was answered counts from the election if its maker restarts within 5 s, and every other holder has lost it. [The two histories](unavoidable-limits.md#a-leader-that-restarts-just-after-a-suspension) are the same then.
+- Only memory tells of a suspension of under a second. If the maker dies before its next commit, and the next leader has restarted too or got the batch late, a wait can be short by that much, as in 0.5.0.
+- A restore from a copy of a stopped cluster gives no verdict. Nor does a second restart of two replicas that each got the batch from a later leader, without its opening entry.

@@ -6,6 +6,7 @@ import dev.skald.core.backup.Segment;
 import dev.skald.core.reconfiguration.Reconfiguration;
 import dev.skald.core.reconfiguration.SplitEntry;
 import dev.skald.core.replication.Exclusion;
+import dev.skald.core.state.BatchDates;
 import dev.skald.core.state.BatchOutline;
 import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class Segmenter {
 
   /** The batch that an entry has for its own shard, or nothing. */
   public static byte[] batchIn(byte[] payload) {
-    if (Exclusion.isIn(payload)) {
+    if (Exclusion.isIn(payload) || BatchDates.Verdict.isIn(payload)) {
       return Bytes.EMPTY;
     }
     return SplitEntry.isIn(payload)

@@ -115,7 +115,9 @@ public sealed class BatchContext permits TurnContext {
     retentionMillis = replica.retentionMillis();
 
     retention = Retention.load(rows, retentionMillis.getAsLong());
-    gapKeeper = new GapKeeper(rows, time, shard.nodes().size() > 1);
+    gapKeeper =
+        new GapKeeper(
+            rows, time, shard.nodes().size() > 1, state.dates(), retentionMillis.getAsLong());
     restores = new Restores(rows);
     lineage = new Lineage(rows);
     history = replica.history();
@@ -160,12 +162,7 @@ public sealed class BatchContext permits TurnContext {
   /** Called at the start of each round of work. */
   public void readClocks() {
     time.readClocks();
-    gapKeeper.noteAnySuspension(retentionMillis);
-  }
-
-  /** For a leader that has seen no batch commit since it started. See {@link GapKeeper}. */
-  public void distrustLastBatch(long committed) {
-    gapKeeper.distrustLastBatch(committed, retentionMillis.getAsLong());
+    gapKeeper.clocksRead(retentionMillis);
   }
 
   /** See {@link Gaps#latestStart}. */
@@ -199,7 +196,6 @@ public sealed class BatchContext permits TurnContext {
   /** Records that the shard is running, if the times of its batches may not show it. */
   public void noteRunning() {
     lastSeen.note(time);
-    gapKeeper.tick();
   }
 
   /** Whether the retention may have been raised without this node's having heard of it. */
@@ -275,7 +271,11 @@ public sealed class BatchContext permits TurnContext {
     if (splitting) {
       beforeSplit.forEach(Runnable::run);
     }
-    gapKeeper.endBatch();
+  }
+
+  /** Closes the open batch, and gives its entry. */
+  public byte[] seal() {
+    return rows.seal(passed(), gapKeeper.takeDates());
   }
 
   /** The sealed batch is now in the committed state. */

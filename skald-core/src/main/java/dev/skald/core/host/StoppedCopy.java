@@ -1,5 +1,6 @@
 package dev.skald.core.host;
 
+import dev.skald.core.archive.Segmenter;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.channel.ChannelAudit;
 import dev.skald.core.cluster.History;
@@ -270,7 +271,7 @@ public final class StoppedCopy {
           batch = Exclusion.isIn(batch) ? Bytes.EMPTY : batch;
           state.apply(position, batch);
           if (entry.index() > confirmed) {
-            unconfirmed.add(batch);
+            unconfirmed.add(Segmenter.batchIn(entry.payload()));
           }
           if (state.unsavedBytes() > CHECKPOINT_BYTES) {
             checkpoint(state);

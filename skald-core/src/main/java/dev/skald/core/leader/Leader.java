@@ -24,7 +24,6 @@ import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.scheduler.Task;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.UnreadableRowException;
-import dev.skald.core.time.TimeCheck;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
@@ -371,22 +370,22 @@ public final class Leader {
   public byte[] seal() {
     context.endBatch();
     holdOutputs();
-    return cutter.seal(() -> context.rows.seal(context.passed()));
+    return cutter.seal(context::seal);
   }
 
-  /** What a round trip must show before the open batch may take effect, if anything. */
-  public @Nullable TimeCheck takeTimeCheck() {
+  /**
+   * What a round trip must show before the open batch may take effect, if anything.
+   *
+   * @param endsGroup whether it is its Raft group's last, and so gets no verdict from a successor
+   */
+  public @Nullable BooleanSupplier takeTimeCheck(boolean endsGroup) {
     BooleanSupplier turns = context.time.takeCheck();
-    BooleanSupplier waits = hasChanges() ? context.time.checkOfWaits() : null;
-    if (turns == null) {
-      // A follower of 0.5.0 takes a suspended leader's entries. And an entry that is sent ahead of
-      // its check costs an election if that fails.
-      return waits == null
-          ? null
-          : new TimeCheck(waits, context.rows.writes(Format.V6) && !context.time.hasJustWoken());
+    BooleanSupplier waits =
+        hasChanges() ? context.time.checkOfWaits(context.rows.writes(Format.V6), endsGroup) : null;
+    if (turns == null || waits == null) {
+      return turns == null ? waits : turns;
     }
-    return new TimeCheck(
-        waits == null ? turns : () -> turns.getAsBoolean() && waits.getAsBoolean(), false);
+    return () -> turns.getAsBoolean() && waits.getAsBoolean();
   }
 
   /** Whether the open batch changes anything. */

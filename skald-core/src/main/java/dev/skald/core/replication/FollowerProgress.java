@@ -337,7 +337,7 @@ final class FollowerProgress {
    * became the best, a restarted peer could wait for ever to catch up with it.
    */
   private long lastToSend() {
-    return log.inSync.counts(peer) ? log.sendable() : log.committed();
+    return log.inSync.counts(peer) ? log.last().index() : log.committed();
   }
 
   /** Sends as much as the window allows. */

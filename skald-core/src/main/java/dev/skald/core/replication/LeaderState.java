@@ -9,7 +9,6 @@ import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -63,9 +62,6 @@ final class LeaderState implements Role {
 
   /** The first round whose answer confirms the read that waits. */
   private long readRound = NO_READ;
-
-  /** The first round whose answer, from any follower, shows whether held entries are misdated. */
-  private long holdRound;
 
   private @Nullable FollowerProgress transferee;
 
@@ -183,30 +179,13 @@ final class LeaderState implements Role {
     return fit > needed || followers.isEmpty();
   }
 
-  boolean propose(byte[] payload, @Nullable BooleanSupplier timeWasRight) {
+  boolean propose(byte[] payload) {
     if (transferee != null || log.last().index() - log.committed() >= MAX_UNCOMMITTED) {
       return false;
-    }
-    if (timeWasRight != null && !followers.isEmpty()) {
-      if (log.holds()) {
-        return false;
-      }
-      hold(timeWasRight);
     }
     log.append(term, payload);
     proposedSinceTick += payload.length;
     return true;
-  }
-
-  /** The question goes ahead of the entry, so that its answer waits for no sync. */
-  private void hold(BooleanSupplier timeWasRight) {
-    holdRound = encoder.nextRound();
-    for (int i = 0; i < followers.size(); i++) {
-      if (prompt[i]) {
-        followers.get(i).askSince(holdRound);
-      }
-    }
-    log.hold(timeWasRight);
   }
 
   /** Begins to confirm, by an answer to a later message, that no other leader has been elected. */
@@ -277,11 +256,6 @@ final class LeaderState implements Role {
 
   /** Follows up on an answer or a sync. */
   void advance() {
-    if (log.holds()
-        && count(each -> each.contact.answeredRound() >= holdRound) > 0
-        && !log.misdated()) {
-      log.release();
-    }
     advanceCommitIndex();
     takeBackIfHeard();
     if (transferee != null && !timeoutNowSent && transferee.match() == log.last().index()) {
@@ -452,7 +426,6 @@ final class LeaderState implements Role {
 
   void close() {
     all().forEach(FollowerProgress::close);
-    log.dropHeld();
   }
 
   @Override

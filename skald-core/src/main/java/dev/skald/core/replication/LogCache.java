@@ -72,12 +72,6 @@ final class LogCache {
     return entry;
   }
 
-  /** Drops the entries from {@code index} on. */
-  void cut(long index) {
-    removeFrom(index);
-    last = new Position(termAt(index - 1), index - 1);
-  }
-
   private void removeFrom(long index) {
     for (long replaced = index; replaced <= last.index(); replaced++) {
       remove(replaced);

@@ -42,6 +42,7 @@ final class Raft {
   private final RestartGuard guard;
   private final ElectionTimer timer;
   private final CatchUpTimer catchUp;
+  private final LastBatchWitness witness;
   private Role role = UNATTACHED;
 
   /** The peers that have granted what it asks in its present role. */
@@ -59,6 +60,7 @@ final class Raft {
     this.guard = guard;
     this.log = log;
     timer = new ElectionTimer(context, wake);
+    witness = new LastBatchWitness(context, guard, log);
     catchUp = new CatchUpTimer(0, context.now());
     becomeUnattached(Math.max(guard.floor(), log.last().term()));
   }
@@ -110,10 +112,6 @@ final class Raft {
   void advance() {
     log.gate.advance();
     guard.synced(log.gate.synced());
-    if (log.misdated()) {
-      LOG.warn("Shard {} gets a new leader, since its time has leapt ahead.", context.spec.id());
-      stepDown();
-    }
     if (role instanceof LeaderState leading) {
       leading.advance();
     }
@@ -184,12 +182,16 @@ final class Raft {
         return;
       }
     }
+    long committedBefore = followed == null ? Long.MAX_VALUE : followed.committed();
     FollowerState following = follow(from, request);
     boolean full = backlogged || !context.takesEntries();
     following.readiness = full ? Readiness.FULL : readiness();
     if (log.has(request.previous())) {
       boolean refused = full || mayBeMisdated(from, request);
       long match = log.accept(refused ? withoutEntries(request) : request);
+      if (!refused) {
+        witness.took(from, request, committedBefore);
+      }
       log.gate.send(from, new AppendAccepted(term(), request.round(), match, following.readiness));
     } else {
       long hint = log.hint(request.previous());
@@ -417,7 +419,7 @@ final class Raft {
   }
 
   /**
-   * Opens the term with an empty entry, whose commit also commits all before it.
+   * Opens the term with an entry of its own, whose commit also commits all before it.
    *
    * <p>If the log still ends with entries that this process proposed and did not commit, they may
    * be misdated, and are withdrawn. Nobody else has committed them either: a later leader would
@@ -425,7 +427,7 @@ final class Raft {
    */
   private void becomeLeader() {
     timer.heard(context.node);
-    log.open(term(), ledTerm);
+    log.open(term(), ledTerm, witness);
     ledTerm = term();
     LeaderState leading = new LeaderState(context, term(), log);
     become(leading);

@@ -9,9 +9,6 @@ import static dev.skald.core.replication.Invariant.TERMS_GROW;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
-import dev.skald.model.wire.Bytes;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's log as Raft sees it: the entries, the commit index, and how much is durable. Every
@@ -21,6 +18,10 @@ final class RaftLog {
   final LogCache cache;
   final SyncGate gate;
   final InSyncSet inSync;
+
+  /** Where the log ended when it was read from the disk. */
+  final Position recovered;
+
   private final ReplicaContext context;
   private long commitIndex;
   private long applied;
@@ -28,16 +29,12 @@ final class RaftLog {
   /** Of the committed entries. The others go only if more come, so they must keep none out. */
   private long unappliedBytes;
 
-  /** Set while a leader's entries from {@link #heldFrom} on are in memory only. */
-  private @Nullable BooleanSupplier timeWasRight;
-
-  private long heldFrom;
-
   RaftLog(ReplicaContext context, LogReplay.Result start, InSyncSet inSync) {
     this.context = context;
     this.inSync = inSync;
     cache = new LogCache(start.applied());
     start.rest().forEach(entry -> cache.put(entry.index(), entry.term(), entry.payload()));
+    recovered = cache.last();
     commitIndex = start.applied().index();
     applied = commitIndex;
     context.unappliedMemory.hold(0);
@@ -125,54 +122,13 @@ final class RaftLog {
     put(last().index() + 1, term, payload, commitIndex);
   }
 
-  /**
-   * Keeps the leader's next entries off its disk, since their dates may be wrong. A follower can
-   * tell, and refuses them, but once they were on this disk a restart could commit them.
-   */
-  void hold(BooleanSupplier timeWasRight) {
-    this.timeWasRight = timeWasRight;
-    heldFrom = last().index() + 1;
-  }
-
-  boolean holds() {
-    return timeWasRight != null;
-  }
-
-  /** Whether the entries that it holds have turned out to be dated in the past. */
-  boolean misdated() {
-    return timeWasRight != null && !timeWasRight.getAsBoolean();
-  }
-
-  /** How far entries may be sent. */
-  long sendable() {
-    return misdated() ? heldFrom - 1 : last().index();
-  }
-
-  /** Writes the entries that it holds. */
-  void release() {
-    timeWasRight = null;
-    for (long index = heldFrom; index <= last().index(); index++) {
-      context.log.append(cache.get(index), context.lasting(commitIndex));
-    }
-    gate.wrote(last());
-  }
-
-  /** Forgets any entries that it holds, as a crash would. */
-  void dropHeld() {
-    if (holds()) {
-      timeWasRight = null;
-      cache.cut(heldFrom);
-      inSync.logged(heldFrom, Bytes.EMPTY);
-    }
-  }
-
   /** Opens a leader's term, in place of any uncommitted entries of {@code withdrawnTerm}. */
-  void open(int term, int withdrawnTerm) {
+  void open(int term, int withdrawnTerm, LastBatchWitness witness) {
     long kept = last().index();
     while (kept > commitIndex && cache.termAt(kept) == withdrawnTerm) {
       kept--;
     }
-    put(kept + 1, term, Bytes.EMPTY, commitIndex);
+    put(kept + 1, term, witness.openingAfter(kept), commitIndex);
   }
 
   /**
@@ -205,9 +161,6 @@ final class RaftLog {
     TERMS_GROW.check(term >= cache.termAt(index - 1), "entry %d is of term %d", index, term);
     Log.Entry entry = cache.put(index, term, payload);
     inSync.logged(index, payload);
-    if (holds()) {
-      return;
-    }
     context.log.append(entry, Math.min(context.lasting(committed), index));
     if (index <= end) {
       gate.replaced(index);

@@ -27,7 +27,6 @@ import dev.skald.core.replication.RaftMessage.Vote;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -169,7 +168,7 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public boolean propose(int term, byte[] payload, @Nullable BooleanSupplier timeWasRight) {
+  public boolean propose(int term, byte[] payload) {
     if (payload.length > Log.MAX_PAYLOAD) {
       throw new IllegalArgumentException("an entry of " + payload.length + " bytes is too large");
     }
@@ -178,7 +177,7 @@ public final class RaftReplica implements Replica {
     }
     LeaderState leading = leaderState();
     try {
-      return leading != null && leadsIn(leading, term) && leading.propose(payload, timeWasRight);
+      return leading != null && leadsIn(leading, term) && leading.propose(payload);
     } catch (BrokenInvariantException broken) {
       halt(broken);
       return false;

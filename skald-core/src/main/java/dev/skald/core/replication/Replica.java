@@ -3,10 +3,11 @@ package dev.skald.core.replication;
 import dev.skald.core.memory.Budgets;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
+import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.OptionalLong;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +50,30 @@ public interface Replica {
       return true;
     }
 
+    /** This node's wall clock. Raft only hands it back, in {@link #verdict}. */
+    default long date() {
+      return 0;
+    }
+
+    /**
+     * The payload of the entry that opens this replica's term, after a batch whose leader may have
+     * dated it in the past.
+     *
+     * @param takenAt when this replica took the batch, or empty if no follower is known to have
+     */
+    default byte[] verdict(OptionalLong takenAt) {
+      return Bytes.EMPTY;
+    }
+
     /** How much of a round trip to {@code peer} is only distance, and no sign of a slow host. */
     default long distanceMillis(int peer) {
       return 0;
     }
 
-    /** Gives every committed entry after the store's position, in order. Raft's own are empty. */
+    /**
+     * Gives every committed entry after the store's position, in order. One that opens a term is
+     * empty, or a {@link #verdict}.
+     */
     void apply(Position position, byte[] payload);
 
     /**
@@ -162,16 +181,7 @@ public interface Replica {
    * Appends an entry, if this replica leads in {@code term}. It is then either applied, in the
    * order proposed and once a quorum has synced it, or the term ends.
    */
-  default boolean propose(int term, byte[] payload) {
-    return propose(term, payload, null);
-  }
-
-  /**
-   * The same for an entry that may be dated in the past, if this machine has been suspended. It is
-   * sent at once, but written here only when a peer has answered and {@code timeWasRight} still
-   * holds. Otherwise the term ends. Propose one such entry at a time.
-   */
-  boolean propose(int term, byte[] payload, @Nullable BooleanSupplier timeWasRight);
+  boolean propose(int term, byte[] payload);
 
   /**
    * Asks a quorum whether this replica still leads in {@code term}, as Raft's ReadIndex does, and

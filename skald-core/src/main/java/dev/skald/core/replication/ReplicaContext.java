@@ -9,6 +9,7 @@ import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
 import dev.skald.model.wire.Output;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** What every part of a replica needs: who it is, its disk, its loop and the way to its peers. */
@@ -167,6 +168,16 @@ final class ReplicaContext {
   /** See {@link Replica.Owner#knowsTheTime}. */
   boolean knowsTheTime(int peer) {
     return owner.knowsTheTime(peer);
+  }
+
+  /** See {@link Replica.Owner#date}. */
+  long date() {
+    return owner.date();
+  }
+
+  /** See {@link Replica.Owner#verdict}. */
+  byte[] verdict(OptionalLong takenAt) {
+    return owner.verdict(takenAt);
   }
 
   /** See {@link Replica.Owner#distanceMillis}. */

@@ -116,6 +116,13 @@ final class RestartGuard {
         && inquiry.lastOf(peer).compareTo(position) < 0;
   }
 
+  /** Whether a peer has reported a log that has that entry, and none of a later term. */
+  boolean peerEndedWith(Position entry) {
+    return peers.stream()
+        .map(inquiry::lastOf)
+        .anyMatch(last -> last.term() == entry.term() && last.index() >= entry.index());
+  }
+
   /** Fixed once the replica has joined its group. */
   int floor() {
     return floor + unheardTerms;

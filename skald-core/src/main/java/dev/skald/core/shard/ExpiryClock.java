@@ -99,14 +99,15 @@ final class ExpiryClock {
         : despiteGaps(state, record.keepsFrom(retention, passed), record.inForce());
   }
 
-  /** The next leader may yet find that the last batch was dated in the past. */
   private long despiteGaps(CommittedState state, long keptFrom, long retention) {
     if (keptFrom > Gaps.leastExpiryFrom(gapsReadUpTo, retention) && state.applied() != gapsReadAt) {
-      gaps = Gaps.load(new Rows(state));
+      gaps = Gaps.load(new Rows(state)).with(state.dates(), retention);
       gapsReadAt = state.applied();
       gapsReadUpTo = state.time();
     }
     long kept = gaps.keepsFrom(keptFrom);
-    return gaps.closed() ? kept : Math.min(kept, Gaps.leastExpiryFrom(gapsReadUpTo, retention));
+    // The entry that opens a later term may yet say that the last batch was dated in the past.
+    boolean awaitsVerdict = state.position().term() < log.term() && !state.dates().isEmpty();
+    return awaitsVerdict ? Math.min(kept, state.dates().first() + retention) : kept;
   }
 }

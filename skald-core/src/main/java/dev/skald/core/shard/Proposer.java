@@ -16,7 +16,6 @@ import dev.skald.core.scheduler.Task;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.UnreadableRowException;
-import dev.skald.core.time.TimeCheck;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -225,7 +224,7 @@ final class Proposer {
   /** Returns whether the batch waits for {@link Replica#confirm}, and not for an entry. */
   private boolean commit(Speculation current) {
     Leader leader = current.leader();
-    TimeCheck timeCheck = leader.takeTimeCheck();
+    BooleanSupplier timeCheck = leader.takeTimeCheck(current.mover().closing());
     byte[] entry = null;
     if (leader.hasChanges() || current.closing()) {
       entry = current.mover().closing() ? Reconfiguration.mark(leader.seal()) : leader.seal();
@@ -235,20 +234,13 @@ final class Proposer {
     }
     if (entry != null && timeCheck == null) {
       propose(entry);
-    } else if (entry != null && timeCheck != null && maySendAhead(timeCheck)) {
-      await(replica.propose(term, entry, timeCheck.timeWasRight()));
     } else {
       // An entry can't be taken back once it is in the log, so the time is confirmed first.
-      unconfirmed = timeCheck == null ? null : new Unconfirmed(entry, timeCheck.timeWasRight());
+      unconfirmed = timeCheck == null ? null : new Unconfirmed(entry, timeCheck);
       await(replica.confirm(term));
       return true;
     }
     return false;
-  }
-
-  /** A batch that is known to fail already is only run again, which needs no election. */
-  private static boolean maySendAhead(TimeCheck check) {
-    return check.followersCanTell() && check.timeWasRight().getAsBoolean();
   }
 
   /** A peer has answered {@link Replica#confirm}. Returns whether that has ended a batch. */

@@ -32,6 +32,7 @@ import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.OpenRequests;
 import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.shard.Proposer.Speculation;
+import dev.skald.core.state.BatchDates;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
@@ -40,6 +41,7 @@ import dev.skald.core.state.UnreadableRowException;
 import dev.skald.core.state.UpperHalf;
 import dev.skald.core.time.ShardClock;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
@@ -48,6 +50,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -346,9 +349,10 @@ final class Shard implements Replica.Owner {
           position,
           SplitEntry.isIn(payload) ? divide(position, SplitEntry.read(payload)) : payload);
     }
-    retainedCut.applied(Segmenter.batchIn(payload), state, checkpoints);
+    byte[] batch = Segmenter.batchIn(payload);
+    retainedCut.applied(batch, state, checkpoints);
     checkpoints.applied();
-    advanced |= payload.length > 0 && position.index() > lastIndexAtOpen;
+    advanced |= batch.length > 0 && position.index() > lastIndexAtOpen;
     env.archive().watcher().applied(spec.id(), payload, state);
     Speculation speculation = speculation();
     if (speculation != null) {
@@ -356,7 +360,7 @@ final class Shard implements Replica.Owner {
     }
     env.rejoinPacer().applied(payload.length);
     hungCode.forgetQuarantined(state);
-    if (proposer != null && proposer.proposing() && payload.length > 0) {
+    if (proposer != null && proposer.proposing() && batch.length > 0) {
       counters.add(Counters.Count.BATCHES, 1);
       counters.add(Counters.Count.BATCH_BYTES, payload.length);
       env.observer().committed(spec.id(), payload.length, proposer.nanosSinceProposal());
@@ -430,9 +434,6 @@ final class Shard implements Replica.Owner {
   private Speculation newSpeculation(int leadingTerm) {
     ShardSpec begun = LostChanges.asBegun(spec, state, env.clusterMap());
     Context context = new Context(env, begun, loop, state, clock, counters);
-    if (!advanced) {
-      context.distrustLastBatch(state.time());
-    }
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
     Leader leader = new Leader(context, stoppages);
     leader.await(awaited);
@@ -541,6 +542,18 @@ final class Shard implements Replica.Owner {
   @Override
   public boolean knowsTheTime(int peer) {
     return clock.hasHeardUs(peer);
+  }
+
+  @Override
+  public long date() {
+    return loop.wallMillis();
+  }
+
+  @Override
+  public byte[] verdict(OptionalLong takenAt) {
+    return env.clusterMap().agreement().writes(Format.V6)
+        ? new BatchDates.Verdict(takenAt.orElseGet(clock::now), takenAt.isPresent()).toPayload()
+        : Bytes.EMPTY;
   }
 
   @Override

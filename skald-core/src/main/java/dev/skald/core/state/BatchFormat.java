@@ -47,6 +47,9 @@ final class BatchFormat {
   /** A flag: the body has appended rows. Since version 6. */
   private static final int APPENDS = 8;
 
+  /** A flag: {@link Batch#dates} come before the body's length. Since version 6. */
+  private static final int DATED = 16;
+
   /** A larger body is unpacked again at its commit, rather than held until then. */
   private static final int MOST_KEPT_BYTES = 512 << 10;
 
@@ -81,6 +84,7 @@ final class BatchFormat {
       Header header,
       boolean forFollowers,
       long deletedAt,
+      BatchDates dates,
       Input changes,
       Input appended,
       Input sections) {
@@ -112,6 +116,7 @@ final class BatchFormat {
       Header header,
       boolean forFollowers,
       long deletedAt,
+      BatchDates dates,
       Consumer<Output> changes,
       Output appended,
       Consumer<Output> sections) {
@@ -129,13 +134,14 @@ final class BatchFormat {
     int flags =
         (migrating ? MIGRATING : 0)
             | (forFollowers ? FOR_FOLLOWERS : 0)
-            | (appended.size() > 0 ? APPENDS : 0);
+            | (appended.size() > 0 ? APPENDS : 0)
+            | (dates.isEmpty() ? 0 : DATED);
     if (deletedAt == NO_DELETION) {
       packed.i32(0).u8(flags);
     } else {
       packed.i32(0).u8(flags | REMOVES_LATE).varint(deletedAt);
     }
-    int start = packed.varint(body.size()).size();
+    int start = dates.writeTo(packed).varint(body.size()).size();
     int room = COMPRESSOR.maxCompressedLength(body.size());
     byte[] buffer = packed.reserve(room).array();
     int length = COMPRESSOR.compress(body.array(), 0, body.size(), buffer, start, room);
@@ -164,6 +170,7 @@ final class BatchFormat {
     boolean hasRecords = header.format >= FIRST_WITH_RECORDS;
     int flags = hasRecords ? in.u8() : FOR_FOLLOWERS;
     long deletedAt = (flags & REMOVES_LATE) == 0 ? NO_DELETION : in.varlong();
+    BatchDates dates = (flags & DATED) == 0 ? BatchDates.NONE : BatchDates.readIfNext(in);
     if (batch != latest) {
       latest = Bytes.EMPTY;
       unpack(in);
@@ -175,6 +182,7 @@ final class BatchFormat {
         (flags & MIGRATING) == 0 ? header : header.inFormat(Format.unmigrated()),
         (flags & FOR_FOLLOWERS) != 0,
         deletedAt,
+        dates,
         changes,
         appended,
         rest);

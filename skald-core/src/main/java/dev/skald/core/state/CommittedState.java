@@ -34,6 +34,7 @@ public final class CommittedState {
   private final List<Generation> checkpointing = new ArrayList<>();
 
   private BatchFormat.Header last;
+  private BatchDates dates = BatchDates.NONE;
   private Position applied;
   private long checkpointed;
   private byte[] membership = Bytes.EMPTY;
@@ -54,6 +55,7 @@ public final class CommittedState {
     if (meta != null) {
       Input in = new Input(meta);
       last = BatchFormat.Header.read(in);
+      dates = BatchDates.readIfNext(in);
       membership = in.raw(in.remaining());
     }
     streams = new RecordStreams(store);
@@ -69,9 +71,11 @@ public final class CommittedState {
     return membership;
   }
 
-  /** Applies the next log entry, which is a batch unless it is empty. */
+  /** Applies the next log entry, which is a batch, a verdict on the last batch, or empty. */
   public void apply(Position position, byte[] batch) {
-    if (batch.length > 0) {
+    if (BatchDates.Verdict.isIn(batch)) {
+      dates = dates.after(BatchDates.Verdict.read(batch));
+    } else if (batch.length > 0) {
       BatchFormat.Batch parts = batches.read(batch);
       BatchFormat.Header header = parts.header();
       if (header.number() != last.number() + 1) {
@@ -84,6 +88,7 @@ public final class CommittedState {
                 + last.number());
       }
       last = header;
+      dates = parts.dates();
       active.add(parts);
       boolean dated = header.format() >= Rows.DATED_REMOVALS_FORMAT;
       streams.add(parts.sections(), dated ? header.time() : Store.UNDATED);
@@ -97,9 +102,11 @@ public final class CommittedState {
     applied = position;
   }
 
-  /** Throws MalformedException unless this is empty, or a batch whose changes can all be read. */
+  /** Throws MalformedException unless {@link #apply} can read all of this. */
   public static void check(byte[] batch) {
-    if (batch.length > 0) {
+    if (BatchDates.Verdict.isIn(batch)) {
+      BatchDates.Verdict.read(batch);
+    } else if (batch.length > 0) {
       BatchFormat.check(batch);
     }
   }
@@ -128,6 +135,11 @@ public final class CommittedState {
   /** The latest time that a committed batch knew to have passed. */
   public long time() {
     return last.time();
+  }
+
+  /** Those of the last batch, with any verdict on them. */
+  public BatchDates dates() {
+    return dates;
   }
 
   /** Work that has ended since this time still has its records here, until the next image. */
@@ -175,7 +187,7 @@ public final class CommittedState {
     }
     Generation saving = active;
     Position position = applied;
-    byte[] meta = last.writeTo(Table.META.key()).raw(membership).toBytes();
+    byte[] meta = dates.writeTo(last.writeTo(Table.META.key())).raw(membership).toBytes();
     Store.Changes resident = streams.takeChanges();
     Store.Changes changes =
         saving.changesAfter(

@@ -475,12 +475,18 @@ public final class Rows {
    * time} has certainly passed.
    */
   public byte[] seal(long time) {
+    return seal(time, BatchDates.NONE);
+  }
+
+  /** The same for a batch that may have begun waits or keys. */
+  public byte[] seal(long time, BatchDates dates) {
     BatchFormat.Header header = new BatchFormat.Header(format(), batch, time);
     byte[] entry =
         committed.batches.write(
             header,
             forFollowers,
             earliestDeletion,
+            dates,
             this::writeChanges,
             openAppended.changes(),
             this::writeRecords);

@@ -1,20 +1,18 @@
 package dev.skald.core.time;
 
+import dev.skald.core.state.BatchDates;
 import dev.skald.core.state.Rows;
 import dev.skald.model.wire.Format;
 import java.util.function.LongSupplier;
 
 /**
  * A leader's record of its shard's {@link Gaps}. A batch can commit only with a peer's answer,
- * which shows any suspension before it, so the next batch can note that. But a restart makes a
- * leader forget it, so one that has only its disk to go by distrusts the last batch there, unless
- * that was a closing one. See journal/suspended-leaders.md.
+ * which shows any suspension before it, so the next batch can note that. For a leader's last batch,
+ * its successor's verdict does so. See journal/suspended-leaders.md.
  */
 public final class GapKeeper {
-  /** A leader that has been idle for this long logs a closing batch. */
-  private static final long IDLE_MILLIS = 5000;
-
-  private static final long NOT_CLOSING = -1;
+  /** The leader that found a suspension this lately may have been dropped with its note of it. */
+  private static final long LATELY_MILLIS = 2000;
 
   private final Rows rows;
   private final ShardTime time;
@@ -25,25 +23,25 @@ public final class GapKeeper {
   private Gaps gaps;
   private long stoodStillAt;
   private long passedBefore;
-  private long sealedAt;
 
-  /** The open batch's weight just after it was made a closing one. */
-  private long closingWeight = NOT_CLOSING;
+  // The dates that the open batch may have given.
+  private long first;
+  private long last;
 
-  public GapKeeper(Rows rows, ShardTime time, boolean hasPeers) {
+  /** {@code committed} are the dates of the shard's last batch. */
+  public GapKeeper(
+      Rows rows, ShardTime time, boolean hasPeers, BatchDates committed, long retention) {
     this.rows = rows;
     this.time = time;
     this.hasPeers = hasPeers;
     gaps = Gaps.load(rows);
     stoodStillAt = time.stoodStillAt();
-    passedBefore = sealedAt = time.passed();
-  }
-
-  /** {@code committed} is the time of the shard's last batch. */
-  public void distrustLastBatch(long committed, long retention) {
-    if (!gaps.closed()) {
-      note(committed, retention);
-    }
+    passedBefore = time.passed();
+    first = last = time.now();
+    boolean justWoke = time.stoodStillWithin(LATELY_MILLIS);
+    BatchDates judged =
+        justWoke ? committed.after(new BatchDates.Verdict(time.now(), true)) : committed;
+    save(gaps.with(judged, retention));
   }
 
   public Gaps gaps() {
@@ -51,39 +49,29 @@ public final class GapKeeper {
   }
 
   /** Call it whenever the clocks have been read. */
-  public void noteAnySuspension(LongSupplier retention) {
+  public void clocksRead(LongSupplier retention) {
+    boolean empty = rows.weight() == 0;
+    first = empty ? time.now() : Math.min(first, time.now());
+    last = empty ? time.now() : Math.max(last, time.now());
     if (stoodStillAt != time.stoodStillAt()) {
       if (!time.certain()) {
         return;
       }
       stoodStillAt = time.stoodStillAt();
-      if (!gaps.closed() || rows.weight() > 0) {
-        note(passedBefore, retention.getAsLong());
-      }
+      save(gaps.with(Gaps.Gap.after(passedBefore, time.now(), retention.getAsLong())));
     }
     passedBefore = time.passed();
   }
 
-  private void note(long batchTime, long retention) {
-    if (keepsGaps()) {
-      save(gaps.with(Gaps.Gap.after(batchTime, time.now(), retention)));
+  /** Gives the dates of the batch that is being sealed. Those of the next are later. */
+  public BatchDates takeDates() {
+    if (!keepsGaps()) {
+      return BatchDates.NONE;
     }
-  }
-
-  public void tick() {
-    if (!gaps.closed() && rows.weight() == 0 && time.now() - sealedAt >= IDLE_MILLIS) {
-      save(new Gaps(true, gaps.all()));
-      closingWeight = rows.weight();
-    }
-  }
-
-  /** Must come last before a batch is sealed. */
-  public void endBatch() {
-    if (gaps.closed() && rows.weight() != closingWeight && keepsGaps()) {
-      save(new Gaps(false, gaps.all()));
-    }
-    closingWeight = NOT_CLOSING;
-    sealedAt = time.now();
+    BatchDates dates = new BatchDates(first, Math.max(last, time.now()));
+    time.moveOn();
+    first = last = time.now();
+    return dates;
   }
 
   private boolean keepsGaps() {
@@ -91,7 +79,9 @@ public final class GapKeeper {
   }
 
   private void save(Gaps next) {
-    gaps = next;
-    rows.put(Gaps.KEY, next);
+    if (keepsGaps() && !next.equals(gaps)) {
+      gaps = next;
+      rows.put(Gaps.KEY, next);
+    }
   }
 }

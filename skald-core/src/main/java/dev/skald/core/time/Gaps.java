@@ -1,5 +1,6 @@
 package dev.skald.core.time;
 
+import dev.skald.core.state.BatchDates;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;
@@ -13,12 +14,10 @@ import java.util.List;
 /**
  * The dates that a shard does not trust, since its leader's clocks may have stood still. What began
  * at such a date counts its wait or its lifetime from the gap's end.
- *
- * @param closed whether the shard's last batch did nothing but say that its leader was idle
  */
-public record Gaps(boolean closed, List<Gap> all) implements Row {
+public record Gaps(List<Gap> all) implements Row {
   /** Until a shard writes format 6. */
-  public static final Gaps NONE = new Gaps(true, List.of());
+  public static final Gaps NONE = new Gaps(List.of());
 
   static final Key KEY = Key.of(Table.BACKUP.key().u8(40));
 
@@ -55,16 +54,22 @@ public record Gaps(boolean closed, List<Gap> all) implements Row {
 
   private static Gaps read(Input in) {
     return new Gaps(
-        in.bool(),
         in.list(gap -> new Gap(gap.varlong(), gap.varlong(), gap.varlong(), gap.varlong())));
   }
 
   @Override
   public void writeTo(Output out) {
-    out.bool(closed).varint(all.size());
+    out.varint(all.size());
     for (Gap gap : all) {
       out.varint(gap.from).varint(gap.to).varint(gap.end).varint(gap.retention);
     }
+  }
+
+  /** Adds the dates of a batch that may have begun later than they say. */
+  public Gaps with(BatchDates dates, long retention) {
+    return dates.begunBy() - dates.last() > ShardClock.TOLERANCE_MILLIS
+        ? with(new Gap(dates.first(), dates.last() + 1, dates.begunBy(), retention))
+        : this;
   }
 
   /** If there are too many, the one that matters least is forgotten. */
@@ -74,7 +79,7 @@ public record Gaps(boolean closed, List<Gap> all) implements Row {
       more.remove(more.stream().min(Comparator.comparingDouble(g -> g.weight(gap.end))).get());
     }
     more.add(gap);
-    return new Gaps(false, List.copyOf(more));
+    return new Gaps(List.copyOf(more));
   }
 
   /** The latest time at which something with that date can have begun. */

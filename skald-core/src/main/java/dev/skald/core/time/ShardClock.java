@@ -34,7 +34,7 @@ public final class ShardClock {
   private static final long ECHO_MILLIS = 10_000;
 
   /** A clock that is no further than this from the ceiling counts as right. */
-  private static final long TOLERANCE_MILLIS = 10;
+  static final long TOLERANCE_MILLIS = 10;
 
   /** What counting in whole milliseconds can take off a round trip. */
   private static final int ROUNDING_MILLIS = 2;

@@ -26,6 +26,9 @@ public final class ShardTime {
    */
   private static final long JITTER_MILLIS = 200;
 
+  /** How far {@link #moveOn} may take {@link #now} ahead of the clocks. */
+  private static final long MOST_MOVED_MILLIS = 2;
+
   private static final long WARNING_MILLIS = 2000;
 
   /** Further than {@link #passed} lags the true time unless a slow clock holds it back. */
@@ -38,6 +41,9 @@ public final class ShardTime {
   private final long idleMillis;
   private long now;
   private long passed;
+
+  /** {@link #now}, as the clocks last gave it. */
+  private long read;
 
   /** How far {@link #now} was ahead of the monotonic clock when it was read. */
   private long offset;
@@ -77,7 +83,7 @@ public final class ShardTime {
   public void readClocks() {
     passed = Math.max(passed, clock.passed());
     ShardClock.Estimate time = clock.estimate(passed);
-    long read = Math.max(passed, time.now());
+    read = Math.max(passed, time.now());
     now = now - read <= JITTER_MILLIS ? Math.max(now, read) : read;
     offset = now - loop.millis();
     stoodStillAt = clock.stoodStillAt();
@@ -93,6 +99,16 @@ public final class ShardTime {
       warned = true;
       LOG.warn("Handlers on shard {} can't read the time, because {}.", clock.shard, DOUBT);
     }
+  }
+
+  /** Begins a new millisecond, so that no date belongs to two batches. */
+  void moveOn() {
+    now += now < read + MOST_MOVED_MILLIS ? 1 : 0;
+  }
+
+  /** Whether the machine has been found to have been suspended in the last so long. */
+  boolean stoodStillWithin(long millis) {
+    return stoodStillAt > loop.millis() - millis;
   }
 
   /** One frame that was slow to arrive lowers {@link #earliest}, so the best of late is kept. */
@@ -133,10 +149,10 @@ public final class ShardTime {
    * once a peer has answered a frame that was sent after this call.
    */
   public @Nullable BooleanSupplier takeCheck() {
-    long read = leastOffsetRead;
+    long least = leastOffsetRead;
     long stoodStill = firstStoodStillAtRead;
     leastOffsetRead = firstStoodStillAtRead = NONE;
-    return read == NONE ? null : () -> stillFits(read) && clock.stoodStillAt() == stoodStill;
+    return least == NONE ? null : () -> stillFits(least) && clock.stoodStillAt() == stoodStill;
   }
 
   /** The open batch holds nothing, so nothing rests on earlier times. */
@@ -146,18 +162,17 @@ public final class ShardTime {
 
   /**
    * As {@link #takeCheck}, for the deadlines and lifetimes that the open batch may have begun.
-   * Those need only not count from the past. While both peers are heard it gives null, since they
-   * would replace a suspended leader, and its batch would never commit.
+   * Those need only not count from the past. Unless the check is {@code required}, it is left to
+   * the peers: they would replace a suspended leader, or else refuse its batch.
+   *
+   * @param followersRefuse false while a follower may be of 0.5.0
    */
-  public @Nullable BooleanSupplier checkOfWaits() {
+  public @Nullable BooleanSupplier checkOfWaits(boolean followersRefuse, boolean required) {
     long used = leastOffset;
     batchIsEmpty();
-    return clock.missesPeer() ? () -> wasNotBehind(used) : null;
-  }
-
-  /** Whether {@link #checkOfWaits} is likely to fail, since the machine is known to have slept. */
-  public boolean hasJustWoken() {
-    return clock.hasJustWoken();
+    // A refusal costs an election, so a machine that knows that it has slept asks first.
+    boolean asks = required || (clock.missesPeer() && (!followersRefuse || clock.hasJustWoken()));
+    return asks ? () -> wasNotBehind(used) : null;
   }
 
   private boolean wasNotBehind(long offsetUsed) {

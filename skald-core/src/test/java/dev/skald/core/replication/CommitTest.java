@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Position;
-import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.core.replication.RaftMessage.Probe;
 import dev.skald.core.replication.RaftMessage.RequestVote;
 import dev.skald.core.replication.RaftMessage.Vote;
@@ -47,31 +46,16 @@ class CommitTest {
   }
 
   @Test
-  void anEntryWhoseTimeIsCheckedCommitsInOneRoundTrip() {
+  void takesOneRoundTripBesideASilentMember() {
     group.kill(2);
     group.linkMicros = 35_000;
     group.pass(3000);
     long before = group.committed();
 
-    group.run(0).propose(8, () -> true);
+    group.run(0).propose(8);
     group.pass(60);
-    assertThat(group.machine(0).logged.last()).isEqualTo(before);
+    assertThat(group.committed()).isEqualTo(before);
     assertThat(group.await(1000, () -> group.committed() > before)).isLessThan(15);
-  }
-
-  @Test
-  void anEntryThatProvesMisdatedNeverReachesItsLeadersDisk() {
-    group.kill(2);
-    group.pass(3000);
-    long before = group.machine(0).logged.last();
-    group.lose = packet -> packet.message() instanceof AppendEntries m && !m.entries().isEmpty();
-    long proposedAt = group.micros();
-
-    group.run(0).propose(8, () -> group.micros() == proposedAt);
-    group.await(10, () -> !group.run(0).leads());
-    assertThat(group.run(0).log.lastIndex()).isEqualTo(before);
-    group.lose = packet -> false;
-    group.await(2000, group::level);
   }
 
   @Test

@@ -11,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -66,13 +65,9 @@ final class Run implements Loop, Replica.Owner {
   }
 
   boolean propose(int bytes) {
-    return propose(bytes, null);
-  }
-
-  boolean propose(int bytes, BooleanSupplier timeWasRight) {
     byte[] payload = new byte[bytes];
     Bytes.setLong(payload, 0, random.nextLong() >>> 1);
-    boolean taken = replica.propose(leadingTerm, payload, timeWasRight);
+    boolean taken = replica.propose(leadingTerm, payload);
     replica.flush();
     return taken;
   }

@@ -2,7 +2,6 @@ package dev.skald.core.replication;
 
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 
 /** Random faults and proposals for one group, followed by calm in which it must recover. */
 final class Storm {
@@ -77,17 +76,11 @@ final class Storm {
       if (run.leads() && run.pausedUntil <= group.micros()) {
         run.read();
         for (int left = pick(0, 1, 1, 1, 5); left > 0; left--) {
-          run.propose(random.nextInt(20) == 0 ? largePayload : 8, size > 3 ? timeCheck() : null);
+          run.propose(random.nextInt(20) == 0 ? largePayload : 8);
         }
       }
     }
     group.after(1 + random.nextInt(40), this::propose);
-  }
-
-  /** Now and then an entry is held back, and one in fifty of those proves to be misdated. */
-  private BooleanSupplier timeCheck() {
-    long doubtedFrom = random.nextInt(50) == 0 ? group.micros() : Long.MAX_VALUE;
-    return random.nextInt(8) == 0 ? () -> group.micros() <= doubtedFrom : null;
   }
 
   private void fault() {

@@ -32,6 +32,7 @@ public final class BatchFuzz {
                 new BatchFormat.Header(Format.newest(), 1, 0),
                 true,
                 BatchFormat.NO_DELETION,
+                BatchDates.NONE,
                 out -> out.raw(bytes),
                 new Output(0),
                 out -> {});

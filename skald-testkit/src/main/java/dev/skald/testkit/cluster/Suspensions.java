@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Suspends one machine at a time with both its clocks, and gives it work as it wakes, before it has
- * heard from a peer. The promises assume that its process then runs until it is steady again.
+ * heard from a peer. Now and then its process dies with that work on its disk, and starts again.
  */
 final class Suspensions {
   private static final long WATCH_MILLIS = 50;
@@ -34,7 +34,7 @@ final class Suspensions {
         && wrongClocks.mayAdd(node);
   }
 
-  /** Whether no fault may stop this node or set its clock for now. */
+  /** Whether no other fault may stop this node or set its clock for now. */
   boolean spares(Node node) {
     return node.equals(suspended);
   }
@@ -53,8 +53,18 @@ final class Suspensions {
           node.wake();
           work.run();
         });
+    if (random.nextInt(3) == 0) {
+      time.afterMillis(millis + 1 + random.nextLong(deafMillis + 20), () -> restart(node));
+    }
     time.afterMillis(millis + deafMillis, deafness::open);
     time.afterMillis(millis + deafMillis + HEALTH_LAG_MILLIS, () -> endOnceSteady(node));
+  }
+
+  private void restart(Node node) {
+    if (node.up()) {
+      node.crash();
+      node.start();
+    }
   }
 
   /** Whether a machine is suspended, or has yet to have its clock set. */
