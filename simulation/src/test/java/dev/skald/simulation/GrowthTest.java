@@ -229,6 +229,29 @@ class GrowthTest {
   }
 
   @Test
+  void theWaitForARebuildDoesNotRunDuringAnOutage() {
+    play(
+        9,
+        9,
+        0,
+        (stage, operator) -> {
+          settled(operator);
+          Topology before = stage.cluster.topology();
+          List<Node> away = List.of(stage.leader(0), stage.cluster.node(3), stage.cluster.node(7));
+          away.forEach(Node::losePower);
+          stage.time.runFor(2 * REBUILD_MILLIS);
+
+          // The first takes the directory back, which must not make it forget the outage.
+          away.get(0).start();
+          away.get(1).start();
+          stage.time.runFor(REBUILD_MILLIS * 3 / 4);
+
+          assertThat(stage.cluster.topology().shards()).isEqualTo(before.shards());
+          stage.await(() -> stage.cluster.topology().shardsOn(7).isEmpty());
+        });
+  }
+
+  @Test
   void shardsElectAndSagasFinishWhileTheDirectoryIsDown() {
     play(
         9,

@@ -157,7 +157,7 @@ class HistoriesTest {
           nodes.get(2).disk().wipe();
           List<Node> left = stage.others(nodes.getFirst());
           left.forEach(Node::start);
-          stage.time.runFor(3000);
+          stage.time.runFor(500); // Later than 2 s, it would be refused at once.
           Request call =
               Request.call("stock", "s", "restock", Json.write(new Stock.Restock(1)), "k");
           List<Response> answers = new ArrayList<>();

@@ -186,7 +186,7 @@ class LostPlacementTest {
           stage.time.runFor(3000);
 
           Request call = stage.client.call("tape", "t", new Tape.Append(3, false, Flaw.NONE, ""));
-          assertThat(stage.cluster.ask(stage.cluster.node(1), call).status()).isEqualTo(503);
+          assertThat(stage.cluster.ask(stage.cluster.node(1), call).status()).isIn(429, 503);
           news.open();
           stage.client.askOk(call);
           assertThat(stage.marks("t")).containsExactly(1, 2, 3);

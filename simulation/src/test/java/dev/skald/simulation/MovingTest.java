@@ -269,7 +269,7 @@ class MovingTest {
           assertThat(stage.cluster.status(stage.cluster.node(0)).getFirst().activity())
               .startsWith("waiting for an election");
           Request call = stage.client.call("tape", "t", new Tape.Append(1, false, Flaw.NONE, ""));
-          assertThat(stage.cluster.ask(stage.cluster.node(0), call).status()).isEqualTo(503);
+          assertThat(stage.cluster.ask(stage.cluster.node(0), call).status()).isIn(429, 503);
 
           news.open();
           stage.append("t", 2, 2);
@@ -315,7 +315,7 @@ class MovingTest {
           // The old group has made the same move again, but only node 3 has the later marks.
           assertThat(founder.host().clusterMap().topology().shardOf(0).generation()).isOne();
           Request read = Request.read("tape", "t");
-          assertThat(stage.cluster.ask(founder, read).status()).isEqualTo(503);
+          assertThat(stage.cluster.ask(founder, read).status()).isIn(429, 503);
 
           mendNewcomer.run();
           mendBystander.run();

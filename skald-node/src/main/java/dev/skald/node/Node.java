@@ -456,6 +456,7 @@ final class Node {
           Thread.currentThread().getName(),
           cause.toString(),
           cause);
+      LogBuffer.endAll();
     } finally {
       Runtime.getRuntime().halt(EXIT_BROKEN);
     }

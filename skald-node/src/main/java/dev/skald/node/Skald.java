@@ -101,6 +101,7 @@ public final class Skald implements AutoCloseable {
    * once, and throws on a mistake. The caller closes the node when the process is told to stop.
    */
   public static Skald start(String[] args, Function<NodeConfig, App> app) {
+    LogBuffer.install();
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     if (args.length != 1 || args[0].startsWith("-")) {
       throw new ConfigException("Give one argument: the path of this node's node.toml");
@@ -155,6 +156,7 @@ public final class Skald implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    LogBuffer.endAll();
     Runtime.getRuntime().halt(0); // A framework's shutdown hook might wait for this very thread.
   }
 

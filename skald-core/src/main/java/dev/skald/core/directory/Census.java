@@ -34,6 +34,11 @@ final class Census {
 
   private final Map<Integer, Integer> cutOff = new HashMap<>();
 
+  /** See {@link Reprieves}. */
+  private final Map<Integer, Long> reprievedUntil = new HashMap<>();
+
+  private boolean outage;
+
   Census(Loop loop, long clock, long rebuildAfter) {
     this.loop = loop;
     this.rebuildAfter = Math.max(SILENCE_MILLIS, rebuildAfter);
@@ -100,7 +105,28 @@ final class Census {
 
   /** Whether nobody has heard {@code node} for so long that it is replaced. */
   boolean dead(int node) {
-    return ready() && silence(node) >= rebuildAfter;
+    return ready() && silence(node) >= rebuildAfter && !spared(node);
+  }
+
+  /** Nothing is rebuilt in an outage anyway, and its leaders must still leave a dead home. */
+  private boolean spared(int node) {
+    return !outage && reprieveLeft(node) > 0;
+  }
+
+  /** Returns whether that is news. */
+  boolean setOutage(boolean now) {
+    boolean changed = outage != now;
+    outage = now;
+    return changed;
+  }
+
+  /** Outside an outage, {@code node} is not replaced for so long, however silent it has been. */
+  void reprieve(int node, long millis) {
+    reprievedUntil.merge(node, loop.millis() + millis, Math::max);
+  }
+
+  long reprieveLeft(int node) {
+    return Math.max(0, reprievedUntil.getOrDefault(node, openedAt) - loop.millis());
   }
 
   /** How long nobody is known to have heard {@code node}. */
@@ -133,7 +159,9 @@ final class Census {
 
   /** See {@link ClusterState#cutOff}. */
   Map<Integer, Integer> cutOff() {
-    return Map.copyOf(cutOff);
+    Map<Integer, Integer> lost = new HashMap<>(cutOff);
+    lost.values().removeIf(this::spared);
+    return Map.copyOf(lost);
   }
 
   /** Of a shard that has reported. */

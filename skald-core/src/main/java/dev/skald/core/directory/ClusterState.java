@@ -148,13 +148,22 @@ record ClusterState(
    * waiting.
    */
   boolean massLoss() {
-    List<NodeSpec> active = nodes.stream().filter(NodeSpec::takesReplicas).toList();
+    return silentHolders().size() > lossesBorne();
+  }
+
+  List<Integer> silentHolders() {
     BitSet holders = holders();
-    long silent =
-        active.stream().filter(node -> !live.contains(node.id()) && holders.get(node.id())).count();
+    return nodes.stream()
+        .filter(node -> node.takesReplicas() && !live.contains(node.id()) && holders.get(node.id()))
+        .map(NodeSpec::id)
+        .toList();
+  }
+
+  /** How many may be silent at once, before that is an outage. */
+  int lossesBorne() {
+    int active = (int) nodes.stream().filter(NodeSpec::takesReplicas).count();
     // Groups of five that are to shrink still bear two deaths.
-    int borne = Math.max(copies, topology.copies()) / 2;
-    return silent > Math.max(borne, active.size() / MASS_LOSS_DIVISOR);
+    return Math.max(Math.max(copies, topology.copies()) / 2, active / MASS_LOSS_DIVISOR);
   }
 
   /** The nodes that hold any replica. */

@@ -66,6 +66,7 @@ public final class Directory {
   private final Builds builds;
   private final Census census;
   private final Silences silences;
+  private final Reprieves reprieves;
   private final Redundancy redundancy;
   private final Setbacks setbacks = new Setbacks();
   private final Map<Integer, Long> neededAt = new HashMap<>();
@@ -84,6 +85,7 @@ public final class Directory {
     census =
         new Census(context.loop, context.env.run(), context.env.growth().rebuildAfter().toMillis());
     silences = new Silences(context, census);
+    reprieves = new Reprieves(context, census);
     redundancy = new Redundancy(context, metadata, census);
     calledAt = plannedAt = context.loop.millis();
     loads = new Loads(Weights.storedIn(context.rows), plannedAt);
@@ -339,6 +341,11 @@ public final class Directory {
   }
 
   private ClusterState state() {
+    ClusterState state = survey();
+    return reprieves.review(state) ? survey() : state;
+  }
+
+  private ClusterState survey() {
     Set<Integer> live = new HashSet<>();
     Set<Integer> dead = new HashSet<>();
     for (NodeSpec node : metadata.nodes()) {

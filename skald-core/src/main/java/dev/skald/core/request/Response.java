@@ -17,6 +17,8 @@ public record Response(ResultCode code, byte[] body, long typeHash) {
   public static final Response CROWDED =
       problem(ResultCode.BUSY, "the shard has more work than it can take");
 
+  public static final Response LEADERLESS = problem(ResultCode.BUSY, "the shard has no leader");
+
   public Response(ResultCode code, byte[] body) {
     this(code, body, 0);
   }

@@ -12,6 +12,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Field;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import java.util.ArrayList;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An inquiry also finds a new leader. Requests that were lost or turned away are held until one
  * is answered, so that an election costs one frame a tick however many requests wait for it.
+ *
+ * <p>Once that {@link Search} has lasted too long, the shard's requests are refused at once, so
+ * that they don't use up the connections that clients need for other shards.
  *
  * <p>An inquiry also names the requests whose clients will wait no longer, and the leader answers
  * those at once. Only that answer frees a request, so this node's memory limit bounds the leader's.
@@ -67,8 +71,8 @@ public final class Gateway {
     /** The groups that wait for a leader to be found. */
     final List<RequestGroup> held = new ArrayList<>(0);
 
-    /** What a replica has said about why the shard has no leader. */
-    String trouble = "";
+    /** It is null while the shard is thought to have a leader. */
+    @Nullable Search search;
 
     int openGroups;
     boolean inquiring;
@@ -82,7 +86,7 @@ public final class Gateway {
     }
 
     boolean idle() {
-      return openGroups == 0 && held.isEmpty();
+      return openGroups == 0 && search == null;
     }
   }
 
@@ -225,9 +229,20 @@ public final class Gateway {
       // Its client may have given up, and have repeated it elsewhere so long ago that it is
       // forgotten.
       fail(group, ResultCode.BUSY, "this node has just stood still for longer than the retention");
-    } else {
+    } else if (!refusedForLackOfLeader(group, destinations.get(group.shard()), now)) {
       send(group, now);
     }
+  }
+
+  private boolean refusedForLackOfLeader(
+      RequestGroup group, @Nullable Destination destination, long now) {
+    Search search = destination == null ? null : destination.search;
+    if (search == null || !search.failed) {
+      return false;
+    }
+    search.wanted(now);
+    finish(group, Collections.nCopies(group.requests.size(), search.refusal()));
+    return true;
   }
 
   private Destination destinationOf(RequestGroup group, long now) {
@@ -244,7 +259,12 @@ public final class Gateway {
 
   private void hold(RequestGroup group) {
     group.heldAt = loop.millis();
-    destinationOf(group, group.heldAt).held.add(group);
+    Destination destination = destinationOf(group, group.heldAt);
+    if (destination.search == null) {
+      destination.search = new Search(group.heldAt);
+    }
+    destination.search.wanted(group.heldAt);
+    destination.held.add(group);
     if (group.ticket != null) {
       group.ticket.leave();
     }
@@ -359,8 +379,11 @@ public final class Gateway {
       }
       case NOT_LEADER -> {
         leaders.doubt(shard, node, frame.varint() - 1);
+        long leaderless = frame.fields().number(Field.LEADERLESS);
         String trouble = frame.string();
-        destination.trouble = trouble.isEmpty() ? destination.trouble : ": " + trouble;
+        if (destination.search != null) {
+          destination.search.heard(loop.millis() - leaderless, trouble);
+        }
         takeAll(group -> group.shard() == shard && group.target == node && group.repeatable)
             .forEach(this::lost);
       }
@@ -373,11 +396,11 @@ public final class Gateway {
     long now = loop.millis();
     List<RequestGroup> groups = List.copyOf(destination.held);
     destination.held.clear();
-    destination.trouble = "";
+    destination.search = null;
     for (RequestGroup group : groups) {
       group.heldMillis += now - group.heldAt;
       if (timedOut(group, now)) {
-        giveUp(group, destination);
+        fail(group, ResultCode.UNKNOWN, Search.NO_LEADER);
       } else if (group.ticket != null) {
         group.ticket.await(
             () -> resend(group, loop.millis()),
@@ -386,10 +409,6 @@ public final class Gateway {
         resend(group, now);
       }
     }
-  }
-
-  private void giveUp(RequestGroup group, Destination destination) {
-    fail(group, ResultCode.UNKNOWN, "the shard has no leader that answers" + destination.trouble);
   }
 
   private void lostIfUnanswered(long id) {
@@ -428,6 +447,11 @@ public final class Gateway {
     if (now - tickedAt > OLD_MILLIS) {
       pausedMillis = now - tickedAt;
       resumedAt = now;
+      for (Destination destination : destinations.values()) {
+        if (destination.search != null) {
+          destination.search = new Search(now); // No answer could be read in the pause.
+        }
+      }
       staleUntil = pausedMillis >= retentionMillis ? now + BACKLOG_MILLIS : staleUntil;
     }
     tickedAt = now;
@@ -439,7 +463,7 @@ public final class Gateway {
     }
     heldAnswers.reservations.tick(now);
     for (Destination destination : destinations.values()) {
-      if (!destination.held.isEmpty() && !destination.inquiring) {
+      if (destination.search != null && !destination.inquiring) {
         inquire(destination);
       }
     }
@@ -469,7 +493,7 @@ public final class Gateway {
       LeaderClient.Advice advice = leader.poll(now);
       if (advice == LeaderClient.Advice.REPEAT) {
         destination.nextInquiry = now;
-        if (!destination.held.isEmpty()) {
+        if (destination.search != null) {
           inquire(destination);
         }
       } else if (advice == LeaderClient.Advice.START_OVER) {
@@ -520,7 +544,7 @@ public final class Gateway {
         inquire(destination);
       } else if (!destination.toHurry.isEmpty()) {
         inquire(destination);
-      } else if (now >= destination.nextInquiry && destination.held.isEmpty()) {
+      } else if (now >= destination.nextInquiry && destination.search == null) {
         destination.inquiring = false; // All that it asked about has been answered.
       }
     }
@@ -528,12 +552,22 @@ public final class Gateway {
 
   /** Even a long wait ends soon if no leader will take it. */
   private void expireHeld(Destination destination, long now) {
+    Search search = destination.search;
+    if (search == null) {
+      return;
+    }
+    search.review(now);
     List<RequestGroup> expired = new ArrayList<>(0);
     destination.held.removeIf(
         group ->
-            (timedOut(group, now) || group.heldMillis + now - group.heldAt > TIMEOUT_MILLIS)
+            (search.failed
+                    || timedOut(group, now)
+                    || group.heldMillis + now - group.heldAt > TIMEOUT_MILLIS)
                 && expired.add(group));
-    expired.forEach(group -> giveUp(group, destination));
+    if (destination.held.isEmpty() && search.forgotten(now)) {
+      destination.search = null;
+    }
+    expired.forEach(group -> fail(group, ResultCode.UNKNOWN, search.reason()));
   }
 
   /**

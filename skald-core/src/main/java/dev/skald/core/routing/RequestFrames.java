@@ -7,6 +7,8 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.RequestCodec;
 import dev.skald.core.request.Response;
 import dev.skald.core.scheduler.Congestion;
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
@@ -56,7 +58,14 @@ public final class RequestFrames {
     }
 
     public void notLeader(Loop from, int leader, String trouble) {
-      from.send(node, start(Fate.NOT_LEADER).varint(leader + 1L).string(trouble).toBytes());
+      notLeader(from, leader, trouble, 0);
+    }
+
+    /** {@code leaderlessMillis} must be 0 until the cluster writes format 6. */
+    public void notLeader(Loop from, int leader, String trouble, long leaderlessMillis) {
+      Output frame = start(Fate.NOT_LEADER).varint(leader + 1L);
+      frame.fields(Fields.NONE.with(Field.LEADERLESS, leaderlessMillis)).string(trouble);
+      from.send(node, frame.toBytes());
     }
 
     public void crowded(Loop from, Hold hold) {

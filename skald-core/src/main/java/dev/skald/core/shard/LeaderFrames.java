@@ -4,8 +4,10 @@ import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.leader.Leader;
 import dev.skald.core.port.Loop;
+import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.shard.Proposer.Speculation;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import java.util.function.IntSupplier;
@@ -19,6 +21,11 @@ final class LeaderFrames {
   private final int shard;
   private final IntSupplier referral;
   private final Supplier<String> trouble;
+
+  /** Whether this replica has lost its leader. One that has just started knows nothing yet. */
+  private boolean leaderless;
+
+  private long ledUntil;
 
   /** Refusals name the node that {@code referral} gives, and any {@code trouble} with the disk. */
   LeaderFrames(
@@ -82,6 +89,13 @@ final class LeaderFrames {
       // The gateway has not heard of a split.
       loop.send(node, env.clusterMap().about(shard).toFrame());
     }
-    caller.notLeader(loop, referral.getAsInt(), trouble.get());
+    boolean tells = leaderless && env.clusterMap().agreement().writes(Format.V6);
+    caller.notLeader(
+        loop, referral.getAsInt(), trouble.get(), tells ? loop.millis() - ledUntil : 0);
+  }
+
+  void leaderChanged(int node) {
+    ledUntil = leaderless ? ledUntil : loop.millis();
+    leaderless = node == Leaders.NOBODY;
   }
 }

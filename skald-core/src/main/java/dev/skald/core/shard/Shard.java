@@ -455,6 +455,7 @@ final class Shard implements Replica.Owner {
   public void leaderChanged(int term, int node) {
     this.term = term;
     placement.leaderChanged();
+    leaderFrames.leaderChanged(node);
     env.leaders().observe(spec.id(), node);
     if (proposer != null && (term != proposer.term() || node != env.node())) {
       stopLeading(node);

@@ -129,8 +129,9 @@ class PatienceTest {
   void aReleaseRidesAheadOfTheNextStep() {
     exchange(1);
     release(1);
-    pass(Leaders.TICK_MILLIS);
-    assertThat(objects.handled).hasSize(1);
+    sagas.delivered.clear();
+    pass(Patience.RELEASE_MILLIS - Leaders.TICK_MILLIS);
+    assertThat(sagas.delivered).as("any frame, before its time is up").isEmpty();
 
     exchange(2);
     assertThat(objects.handled.get(1)).isInstanceOf(Envelope.FreeKey.class);
@@ -144,6 +145,21 @@ class PatienceTest {
     pass(2 * Leaders.TICK_MILLIS);
 
     assertThat(objects.handled).last().isInstanceOf(Envelope.FreeKey.class);
+  }
+
+  @Test
+  void aReleaseThatHasWaitedLeavesWithACommitAndNeverInAWriteOfItsOwn() {
+    exchange(1);
+    release(1);
+    pass(Patience.RELEASE_MILLIS - Leaders.TICK_MILLIS);
+    sagas.shard.beginRound(sagas.context, Leaders.TICK_MILLIS);
+    sagas.context.batch.tick();
+    sagas.outbox.tick();
+    sagas.outbox.sendDue(sagas.inbox);
+    assertThat(sagas.shard.sent).isEmpty();
+
+    sagas.commit();
+    assertThat(sagas.shard.sent).hasSize(1);
   }
 
   @Test

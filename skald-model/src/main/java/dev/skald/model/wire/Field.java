@@ -30,6 +30,9 @@ public enum Field {
 
   // 60 to 79: requests, answers and webhooks.
 
+  /** On the answer that a replica does not lead: for how many milliseconds it has known of none. */
+  LEADERLESS(61),
+
   // 80 to 99: replication, channels and the directory.
 
   /** On a node, with no value: it is a router. */

@@ -1,6 +1,8 @@
 package dev.skald.node.api;
 
+import dev.skald.core.request.Response;
 import dev.skald.node.http.Answer;
+import java.util.Arrays;
 
 /**
  * Tells one loop's refused clients how long to stay away. A refusal is cheap but not free, and a
@@ -36,6 +38,9 @@ final class RetryAfterPolicy {
     if (answer.status() != 429) {
       served++;
       return answer;
+    }
+    if (Arrays.equals(answer.body(), Response.LEADERLESS.body())) {
+      return answer; // That is no overload, and may end at any moment.
     }
     refused++;
     return seconds == 1 ? answer : answer.with("retry-after", Integer.toString(seconds));

@@ -2,6 +2,7 @@ package dev.skald.node.loop;
 
 import com.sun.management.ThreadMXBean;
 import dev.skald.core.state.CommittedState;
+import dev.skald.node.thread.Initializers;
 import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -100,6 +101,11 @@ public final class Watchdog implements AutoCloseable {
     return running.ownBytes() - allocatedBefore > LoopThread.MOST_BYTES_A_TURN;
   }
 
+  private static boolean isHeapShort() {
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.totalMemory() - runtime.freeMemory() > runtime.maxMemory() / 4 * 3;
+  }
+
   /**
    * Gives the thread now the error that a full heap would soon give to any thread. That is no less
    * safe, since it could have come at any of this one's allocations.
@@ -117,6 +123,7 @@ public final class Watchdog implements AutoCloseable {
   /** An abandoned thread, until it has returned. */
   private final class Straggler {
     final LoopThread abandoned;
+    final long patientUntil = System.nanoTime() + Initializers.PATIENCE.toNanos();
     long allocated;
     long glancesLeft = GRACE_TIMEOUTS * GLANCES * timeout.dividedBy(period);
 
@@ -137,6 +144,10 @@ public final class Watchdog implements AutoCloseable {
     /** Until it has a successor, it may be reading a shard, which an error could leave broken. */
     private void stopIfGreedy() {
       if (abandoned.onLateReturn != null && isGreedy(abandoned, allocated)) {
+        if (!isHeapShort() && isInitializing()) {
+          allocated = abandoned.ownBytes() - LoopThread.MOST_BYTES_A_TURN * 7 / 8;
+          return;
+        }
         glancesLeft = -1;
         allocated = abandoned.ownBytes(); // It may catch the error.
         if (!abandoned.returned) {
@@ -145,12 +156,18 @@ public final class Watchdog implements AutoCloseable {
       }
     }
 
+    private boolean isInitializing() {
+      return System.nanoTime() - patientUntil < 0 && Initializers.runIn(abandoned);
+    }
+
     /** Returns whether the code has returned, so that the thread needs no more watching. */
     boolean settle() {
       Runnable onLateReturn = abandoned.onLateReturn;
       boolean over = onLateReturn != null && abandoned.returned;
       stopIfGreedy();
-      if (glancesLeft-- == 0) {
+      if (glancesLeft == 0 && isInitializing()) {
+        glancesLeft = GLANCES * timeout.dividedBy(period);
+      } else if (glancesLeft-- == 0) {
         abandoned.interrupt();
       } else if (onLateReturn != null && over && glancesLeft >= 0) {
         abandoned.reactor.execute(onLateReturn);

@@ -3,6 +3,7 @@ package dev.skald.node.outbound;
 import dev.skald.core.port.NotSentException;
 import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
+import dev.skald.node.thread.TimedTask;
 import io.netty.util.concurrent.Future;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,7 +14,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +62,13 @@ public final class Blocking {
 
   private <T> void start(
       Reactor loop, Callable<T> work, long timeoutMillis, CompletableFuture<T> outcome) {
-    FutureTask<?> task = new FutureTask<>(() -> call(loop, work, outcome), outcome);
+    TimedTask task = new TimedTask(() -> call(loop, work, outcome));
     Future<?> timer =
         loop.after(
             timeoutMillis,
             () -> {
               boolean neverBegan = withdraw(task);
-              task.cancel(true);
+              task.timeOut();
               outcome.completeExceptionally(
                   neverBegan
                       ? new NotSentException(

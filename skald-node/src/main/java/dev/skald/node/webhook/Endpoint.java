@@ -11,6 +11,7 @@ import dev.skald.node.http.Answer;
 import dev.skald.node.http.Headers;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.Router;
+import dev.skald.node.thread.TimedTask;
 import dev.skald.node.webhook.Translator.Deliver;
 import dev.skald.node.webhook.Translator.Next;
 import dev.skald.node.webhook.Translator.Reply;
@@ -20,7 +21,6 @@ import java.time.Instant;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -79,16 +79,16 @@ public final class Endpoint {
 
   private CompletableFuture<Next> translateAside(Headers headers, byte[] body) throws Rejection {
     CompletableFuture<Next> next = new CompletableFuture<>();
-    Future<?> task;
+    TimedTask task = new TimedTask(() -> next.complete(translate(headers, body)));
     try {
-      task = threads.submit(() -> next.complete(translate(headers, body)));
+      threads.execute(task);
     } catch (RejectedExecutionException full) {
       throw new Rejection(429, "This webhook has too many requests under way");
     }
     return next.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             late -> {
-              task.cancel(true);
+              task.timeOut();
               return new Reply(Answer.problem(503, "The webhook's code did not finish in time"));
             });
   }

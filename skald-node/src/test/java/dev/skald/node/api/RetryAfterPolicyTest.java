@@ -2,6 +2,7 @@ package dev.skald.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.request.Response;
 import dev.skald.node.http.Answer;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,14 @@ class RetryAfterPolicyTest {
     assertThat(refuse(0, 2000, 100)).isEqualTo(1);
     assertThat(refuse(2000, 4000, 10_000)).isGreaterThan(4);
     assertThat(refuse(60_000, 60_001, 1000)).isEqualTo(1);
+  }
+
+  @Test
+  void clientsAreNotSentAwayForLongBecauseAShardHasNoLeader() {
+    Answer leaderless = Answer.of(Response.LEADERLESS);
+    for (long at = 0; at < 3_000_000_000L; at += 100_000) {
+      assertThat(seconds(retryAfter.apply(leaderless, at))).isEqualTo(1);
+    }
   }
 
   /** Gives the last wait. */
