@@ -32,7 +32,20 @@ final class CallLine {
 
   /** The line for the action that is at that place among its service's. */
   static int idOf(CallQueue queue, int action, boolean undo) {
-    return (1 + 2 * (action % MOST_ACTIONS) + (undo ? 1 : 0)) << QUEUE_BITS | queue.ordinal();
+    return idOf(queue, numberOf(action, undo));
+  }
+
+  static int idOf(CallQueue queue, int number) {
+    return number << QUEUE_BITS | queue.ordinal();
+  }
+
+  static int numberOf(int action, boolean undo) {
+    return 1 + 2 * (action % MOST_ACTIONS) + (undo ? 1 : 0);
+  }
+
+  /** What its action's lines in all queues share. */
+  int number() {
+    return id >> QUEUE_BITS;
   }
 
   /** The line for the chronic calls of that line of {@link CallQueue#FAILING}. */

@@ -247,6 +247,7 @@ public final class Calls implements CallIntake {
     boolean any = false;
     for (int i = 0; i < throttles.size(); i++) {
       any |= throttles.get(i).advance(listener, ranAt);
+      lookAhead(throttles.get(i));
     }
     if (any) {
       markInTurns(listener);
@@ -257,6 +258,24 @@ public final class Calls implements CallIntake {
     if (anyInherited || resident.bytes() > context.mostResidentBytes) {
       spillWhile(this::mustSpill);
     }
+  }
+
+  /** Builds the requests of calls that must wait, since they may be for another address. */
+  private void lookAhead(Throttle throttle) {
+    while (!throttle.unseen.isEmpty() && context.hasRoom()) {
+      Call call = throttle.unseen.removeLast();
+      ActionCode code = throttle.calls.codeOf(call.with(call.history().begun(context.now())));
+      if (code.isOneRequest()) {
+        InFlightCall flight = new HttpAttempt(home, throttle.rehearsalOf(call), code, ranAt, 0);
+        flight.prepare();
+        flight.discard();
+        String target = flight.target();
+        if (target != null) {
+          throttle.aim(flight, target, ranAt);
+        }
+      }
+    }
+    throttle.unseen.clear();
   }
 
   private void markInTurns(Listener listener) {
@@ -349,6 +368,13 @@ public final class Calls implements CallIntake {
       flight.discard();
       calls.remove(slot);
       holdForItsKey(calls, call.withUnknownKey(), listener);
+      return;
+    }
+    String target = flight.target();
+    Addresses.Address full = target == null ? null : throttle.aim(flight, target, ranAt);
+    if (full != null) {
+      flight.discard();
+      outcomes.putOff(calls, slot, call, full, ranAt, listener);
       return;
     }
     calls.mark(slot, flight.call());

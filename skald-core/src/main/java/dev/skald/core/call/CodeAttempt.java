@@ -159,12 +159,26 @@ final class CodeAttempt extends InFlightCall {
         trail -> trail.sending(List.of(saved)),
         () -> {
           try {
+            enter(Addresses.of(outgoing.uri()));
             attempt.leave();
           } catch (NotSentException late) {
             return CompletableFuture.failedStage(late);
           }
           return http(outgoing, timeLeft(), sendBy());
         });
+  }
+
+  /** Only now is its address known, so it fails as if it could not connect to one that is full. */
+  private void enter(String target) throws NotSentException {
+    long now = loop.millis();
+    if (address == null) {
+      Addresses.Address full = throttle.aim(this, target, now);
+      if (full != null) {
+        restMillis = full.waitMillis(now);
+        throw new NotSentException("its address has yet to answer earlier calls", null);
+      }
+      address = throttle.addresses.began(target, now);
+    }
   }
 
   /** Makes the action's blocking call once the row says so. Any thread may call it. */

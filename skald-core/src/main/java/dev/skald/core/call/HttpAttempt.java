@@ -58,6 +58,11 @@ final class HttpAttempt extends InFlightCall implements Attempt {
         Outgoing.traced(isLookUp(built) ? Outgoing.encoded(built) : save(built), call().trace());
   }
 
+  @Override
+  @Nullable String target() {
+    return request == null ? null : Addresses.of(request.uri());
+  }
+
   private boolean isLookUp(Http.Request built) {
     return call().onlyReads() || Outgoing.changesNothing(built);
   }

@@ -51,6 +51,12 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
   final Loop loop;
   final ActionCode code;
 
+  /** Where its request has gone, as its throttle counts it. */
+  Addresses.@Nullable Address address;
+
+  /** The least wait before the next attempt, if that address had no room. */
+  long restMillis;
+
   /** Its place in its leader's list. */
   int index;
 
@@ -117,6 +123,11 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
 
   /** Does what the action can do without effects. It runs as the application's code. */
   void plan(Action<Object, Object> decoded) throws Failure {}
+
+  /** The address of its request, if that is known once it has been prepared. */
+  @Nullable String target() {
+    return null;
+  }
 
   /** The trail that must be durable before the attempt begins. */
   abstract Trail marked(Trail trail);
@@ -229,7 +240,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     note(marked(trail()));
   }
 
-  /** In place of {@link #prepare} and {@link #launch}. It learns only how to go on from a failure. */
+  /**
+   * In place of {@link #prepare} and {@link #launch}. It learns only how to go on from a failure.
+   */
   final void wasLaunchedElsewhere() {
     launchedAt = deadline = markedAt;
     try {

@@ -102,8 +102,8 @@ final class Outcomes {
                 || failed.cause() == Ending.Cause.APPLICATION
                 || failed.cause() == Ending.Cause.BUILD
                 || flight.window.closed();
-        long due =
-            failed(flight, call.with(history), restMillis, failed.waitMillis(), stalled, listener);
+        long rest = Math.max(restMillis, flight.restMillis);
+        long due = failed(flight, call.with(history), rest, failed.waitMillis(), stalled, listener);
         if (failed.cause() == Ending.Cause.BUILD
             && due != FOR_GOOD
             && call.purpose() == Call.Purpose.STEP) {
@@ -174,6 +174,25 @@ final class Outcomes {
     boolean listed = isListed(slot.queue, call);
     awaitRetry(calls, askedWaits.begin(call, left, 0), listed, listener);
     return true;
+  }
+
+  /** Queues a call again, with no attempt, since its address has no room. */
+  void putOff(
+      ServiceQueue calls,
+      Slot slot,
+      Call call,
+      Addresses.Address full,
+      long now,
+      Calls.Listener listener) {
+    long wait = full.waitMillis(now);
+    long due = context.time.after(context.loop.random().nextLong(wait / 2, wait));
+    calls.remove(slot);
+    if (slot.queue.holdsOnlyUntried()) {
+      calls.add(full.troubled(now) ? CallQueue.heldBack(call) : slot.queue, due, call);
+      offerDrop(call, due, listener);
+    } else {
+      awaitRetry(calls, new Queued(call, due), isListed(slot.queue, call), listener);
+    }
   }
 
   private void awaitRetry(

@@ -127,6 +127,12 @@ final class ServiceQueue implements Row {
     return line(kind == CallQueue.FAILING && isChronic(call.history()) ? CallLine.chronic(id) : id);
   }
 
+  /** See {@link CallLine#number}. */
+  int lineNumberOf(Call call) {
+    int action = actions.indexOf(call.action());
+    return action < 0 ? 0 : CallLine.numberOf(action, call.purpose() == Call.Purpose.UNDO);
+  }
+
   /** A call that has never reached its service has no date, so its failures must tell. */
   private boolean isChronic(History history) {
     return history.failures() >= CHRONIC_FAILURES

@@ -29,6 +29,9 @@ final class Throttle {
   private static final int NEW_WINDOW = 512;
   private static final int HELD_WINDOW = 64;
 
+  /** The window of a scattered action's lines. Only memory bounds its new calls. */
+  private static final int SCATTERED_WINDOW = 1024;
+
   /** The part of an action's new calls in flight that its held-back ones may add at once. */
   private static final double HELD_WIDTH = 0.25;
 
@@ -58,12 +61,20 @@ final class Throttle {
 
   final Pacer pacer;
   final BodyBudget bodies;
+  final Addresses addresses = new Addresses();
+
+  /** This round's calls that will wait for their window, and so might hide a second address. */
+  final List<Call> unseen = new ArrayList<>();
 
   private final Context context;
   private final ServiceAdmission admission;
   private final Map<String, Window> actionWindows = new LinkedHashMap<>();
   private final Map<String, Window> undoWindows = new LinkedHashMap<>();
   private final Map<CallLine, Window> heldWindows = new HashMap<>();
+
+  /** The windows of scattered actions, by the ids of their lines. */
+  private final Map<Integer, Window> scatteredWindows = new HashMap<>();
+
   private final List<CallQueue> heldTurns = new ArrayList<>(List.of(HELD));
   private final List<CallQueue> stepTurns =
       new ArrayList<>(List.of(CallQueue.RETRIES, CallQueue.HELD_STEPS, CallQueue.FAILING));
@@ -75,6 +86,7 @@ final class Throttle {
   /** How long those took, by Little's law. */
   private final double inheritedMillis;
 
+  private long roundAt;
   private int inFlight;
   private int stepsInARow;
   private double turnsOwed;
@@ -159,6 +171,9 @@ final class Throttle {
 
   /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
   long add(Call call, long age, long now) {
+    if (windowOf(call).room(now) <= calls.size(CallQueue.NEW) && !scattered(call)) {
+      unseen.add(call);
+    }
     if (arrived(call, age, now)) {
       calls.addNew(context.passed(), call);
     } else {
@@ -187,7 +202,35 @@ final class Throttle {
         && (permits == null || call.purpose() != Call.Purpose.UNDO);
   }
 
+  private boolean scattered(Call call) {
+    return addresses.anyScattered() && addresses.scattered(calls.lineNumberOf(call), roundAt);
+  }
+
+  /** It is never marked. */
+  Choice rehearsalOf(Call call) {
+    Slot slot = new Slot(service(), 0, CallQueue.NEW, 0, call);
+    return new Choice(this, CallQueue.NEW, slot, call, windowOf(call));
+  }
+
+  /** Learns where an attempt goes, and gives that address if it has no room for it. */
+  Addresses.@Nullable Address aim(InFlightCall flight, String address, long now) {
+    Call call = flight.call();
+    int line = calls.lineNumberOf(call);
+    addresses.seen(line, flight.code, address, now);
+    if (!addresses.scattered(line, now)) {
+      return null;
+    }
+    // What one address has done to the action's window no longer counts.
+    (call.purpose() == Call.Purpose.UNDO ? undoWindows : actionWindows).remove(call.action());
+    return addresses.ifFull(address);
+  }
+
   Window windowOf(Call call) {
+    if (scattered(call)) {
+      return scatteredWindows.computeIfAbsent(
+          CallLine.idOf(CallQueue.NEW, calls.lineNumberOf(call)),
+          unused -> Window.fixedAt(Integer.MAX_VALUE));
+    }
     Map<String, Window> windows = call.purpose() == Call.Purpose.UNDO ? undoWindows : actionWindows;
     Window known = windows.get(call.action());
     return known != null
@@ -244,6 +287,7 @@ final class Throttle {
 
   /** Begins a round of choices, and says whether it may have any to make. */
   boolean advance(Calls.Listener listener, long now) {
+    roundAt = now;
     if (calls.hasRowsToTry() || pacer.recovering()) {
       pacer.advance(now);
     }
@@ -320,7 +364,9 @@ final class Throttle {
     return held != null ? held : fresh;
   }
 
-  /** As {@link #next}, but only among the new calls that {@code mayGo}. The rest keep their places. */
+  /**
+   * As {@link #next}, but only among the new calls that {@code mayGo}. The rest keep their places.
+   */
   @Nullable Choice nextNew(Predicate<Call> mayGo, long now) {
     Slot slot = calls.firstResident(mayGo);
     if (slot == null
@@ -382,6 +428,9 @@ final class Throttle {
   }
 
   private Window windowOf(CallLine line) {
+    if (addresses.scattered(line.number(), roundAt)) {
+      return scatteredWindows.computeIfAbsent(line.id, unused -> Window.fixedAt(SCATTERED_WINDOW));
+    }
     return heldWindows.computeIfAbsent(
         line,
         unused -> new Window(HELD_WINDOW, probeMillis).widenTo(inherited).expect(inheritedMillis));
@@ -419,6 +468,10 @@ final class Throttle {
     inFlight++;
     flight.window.began(flight.markedAt, flight.weight);
     bodies.addRecord(flight.weight);
+    String target = flight.target();
+    if (target != null) {
+      flight.address = addresses.began(target, flight.markedAt);
+    }
     turnsOwed = from == CallQueue.NEW ? Math.min(1, turnsOwed + HELD_SHARE) : 0;
     pacer.ceiling.marked(flight.markedAt);
     if (from != CallQueue.NEW) {
@@ -440,6 +493,11 @@ final class Throttle {
     inFlight--;
     flight.window.ended(flight.markedAt, now, flight.weight, ending);
     bodies.addRecord(-flight.weight);
+    if (flight.address != null) {
+      boolean overloaded =
+          ending instanceof Ending.Failed failed && failed.cause() == Ending.Cause.OVERLOAD;
+      addresses.ended(flight.address, overloaded, now);
+    }
     admission.ended(flight.untried, !(ending instanceof Ending.Failed));
     if (permits != null) {
       permits.ended(flight);

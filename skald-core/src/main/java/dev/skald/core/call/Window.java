@@ -33,6 +33,10 @@ final class Window {
   private final int initial;
   private final long probeMillis;
   private double limit;
+
+  /** Whether its calls go to many {@link Addresses}, so that it takes no notice of their fate. */
+  private boolean fixed;
+
   private int inFlight;
   private long bytes;
   private long sumOfStarts;
@@ -49,6 +53,12 @@ final class Window {
     this.probeMillis = probeMillis;
     this.initial = initial;
     limit = initial;
+  }
+
+  static Window fixedAt(int calls) {
+    Window window = new Window(calls, 0);
+    window.fixed = true;
+    return window;
   }
 
   /** Widens it to what the service is known to take, unless its own calls have lately failed. */
@@ -92,7 +102,7 @@ final class Window {
 
   /** The calls in flight, if on average they have taken much longer than usual, or else 0. */
   int overdue(long now) {
-    return inFlight > 0 && isSlow(now - sumOfStarts / inFlight) ? inFlight : 0;
+    return !fixed && inFlight > 0 && isSlow(now - sumOfStarts / inFlight) ? inFlight : 0;
   }
 
   /** Whether it has room for more than a probe. */
@@ -126,7 +136,9 @@ final class Window {
 
   void ended(long began, long now, int weight, Ending ending) {
     failures <<= 1;
-    if (ending instanceof Ending.Failed failed) {
+    if (fixed) {
+      failures = 0;
+    } else if (ending instanceof Ending.Failed failed) {
       failures |= 1;
       narrow(failed.cause() == Ending.Cause.OVERLOAD ? OVERLOAD_COST : FAILURE_COST);
     } else {

@@ -11,6 +11,7 @@ import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,13 @@ final class HttpCaller {
   private final Map<String, String> environment;
   private final Map<PoolKey, Pool> pools = new HashMap<>();
   private final Map<String, Integer> poolsByService = new HashMap<>();
+
+  /** The pools in which requests may be waiting. */
+  private final Set<Pool> wanting = new LinkedHashSet<>();
+
+  /** Those that are open or being opened, in all pools. */
+  int connections;
+
   private long seconds;
   private boolean serving;
   private Set<String> multiplexing = new HashSet<>();
@@ -169,20 +177,30 @@ final class HttpCaller {
     return seconds;
   }
 
+  /** A request waits in that pool for a connection. */
+  void wants(Pool pool) {
+    wanting.add(pool);
+  }
+
   void serveSoon() {
     if (!serving) {
       serving = true;
       loop.atEndOfRound(
           () -> {
             serving = false;
-            pools.values().forEach(Pool::serve);
+            for (Pool pool : List.copyOf(wanting)) {
+              pool.serve();
+              if (!pool.hasWaiting()) {
+                wanting.remove(pool);
+              }
+            }
           });
     }
   }
 
   /** With several services, one that hangs can't take the connections of the others. */
   boolean mayConnect(Pool pool) {
-    if (connections() < maxConnections || pool.connections() == 0) {
+    if (connections < maxConnections || pool.connections() == 0) {
       return true;
     }
     shortOfConnections = true;
@@ -191,18 +209,11 @@ final class HttpCaller {
     return pool.connections() < maxConnections / 4 / Math.max(1, poolsByService.size()) / hosts;
   }
 
-  private int connections() {
-    int connections = 0;
-    for (Pool pool : pools.values()) {
-      connections += pool.connections();
-    }
-    return connections;
-  }
-
   private void sweep() {
     seconds++;
     shortOfConnections = false;
-    int idleSeconds = connections() < maxConnections ? IDLE_SECONDS : 1;
+    int idleSeconds = Math.max(connections, pools.size()) < maxConnections ? IDLE_SECONDS : 1;
+    wanting.removeIf(pool -> !pool.hasWaiting());
     pools.values().removeIf(pool -> pool.closeIdle(idleSeconds));
     poolsByService.clear();
     pools.values().forEach(pool -> poolsByService.merge(pool.service, 1, Integer::sum));

@@ -103,11 +103,17 @@ final class Pool {
   void add(OutboundRequest request) {
     usedAt = caller.seconds();
     waiting.add(request);
+    caller.wants(this);
+  }
+
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
   }
 
   /** Queues a request that the service has said it did not process, ahead of the others. */
   void addAgain(OutboundRequest request) {
     waiting.addFirst(request);
+    caller.wants(this);
     caller.serveSoon();
   }
 
@@ -172,6 +178,7 @@ final class Pool {
       return false;
     }
     dialing++;
+    caller.connections++;
     dialedAt = HttpCaller.millis();
     dial(route, preferredAddress, route.addresses.size(), preferredTls);
     return true;
@@ -207,6 +214,7 @@ final class Pool {
                 return;
               }
               dialing--;
+              caller.connections--;
               if (failure == null) {
                 preferredTls = tls;
                 opened(connection);
@@ -222,6 +230,7 @@ final class Pool {
       protocol = connection instanceof Http2Connection ? Protocol.HTTP_2 : Protocol.HTTP_1;
     }
     open.add(connection);
+    caller.connections++;
     caller.opened(connection);
     connection
         .channel
@@ -229,6 +238,7 @@ final class Pool {
         .addListener(
             closed -> {
               open.remove(connection);
+              caller.connections--;
               free.remove(connection);
               caller.serveSoon();
             });
