@@ -7,7 +7,6 @@ import dev.skald.verify.figures.Plot;
 import dev.skald.verify.figures.Scorecard;
 import dev.skald.verify.figures.Series;
 import dev.skald.verify.figures.Span;
-import dev.skald.verify.http.Call;
 import dev.skald.verify.http.Pause;
 import dev.skald.verify.trial.MixedLoad;
 import dev.skald.verify.trial.Trial;
@@ -71,7 +70,7 @@ public final class Grow extends Scenario {
       well = trial.mend();
       trial.engine().reach(cluster.target());
       Fault fault = FAULTS.get(stages.size() % FAULTS.size());
-      int victim = busyNode(cluster, random);
+      int victim = busyNode(trial, random);
       say(trial, fault + " " + cluster.node(victim).name());
       fault.inflict(cluster, victim, FAULT_SECONDS);
       well = well && trial.mend() && settle(trial, fault.toString(), from);
@@ -122,7 +121,8 @@ public final class Grow extends Scenario {
     boolean rebuilt =
         Pause.until(
             SETTLE_SECONDS,
-            () -> overview(cluster).path("nodes").path(victim).path("replicas").asInt(1) == 0);
+            () ->
+                Insight.overview(trial).path("nodes").path(victim).path("replicas").asInt(1) == 0);
     record(trial, "stays dead", from, rebuilt);
     from = trial.nextSecond();
     mark(trial, "back");
@@ -131,9 +131,9 @@ public final class Grow extends Scenario {
   }
 
   /** A node that is part of a move or a split, if there is one. */
-  private static int busyNode(LocalCluster cluster, SplittableRandom random) {
-    int any = random.nextInt(cluster.size());
-    return overview(cluster).at("/orders/0/nodes/" + random.nextInt(3)).asInt(any);
+  private static int busyNode(Trial trial, SplittableRandom random) {
+    int any = random.nextInt(trial.cluster().size());
+    return Insight.overview(trial).at("/orders/0/nodes/" + random.nextInt(3)).asInt(any);
   }
 
   private boolean settle(Trial trial, String name, int from) {
@@ -141,7 +141,7 @@ public final class Grow extends Scenario {
         Pause.until(
             SETTLE_SECONDS,
             () -> {
-              JsonNode overview = overview(trial.cluster());
+              JsonNode overview = Insight.overview(trial);
               return overview.path("settled").asBoolean(false)
                   && overview
                       .path("nodes")
@@ -153,7 +153,7 @@ public final class Grow extends Scenario {
   }
 
   private void record(Trial trial, String name, int from, boolean settled) {
-    JsonNode overview = overview(trial.cluster());
+    JsonNode overview = Insight.overview(trial);
     int size = trial.cluster().size();
     int shards = overview.path("shards").asInt(0);
     double most =
@@ -165,13 +165,6 @@ public final class Grow extends Scenario {
             .orElse(Double.NaN);
     int to = say(trial, (settled ? "settled, with " : "NOT settled, with ") + shards + " shards");
     stages.add(new Stage(name, size, shards, new Span(from, to + 1), settled, most * size / 3));
-  }
-
-  /** The directory's answer, through a node that is running. Each look takes a while. */
-  private static JsonNode overview(LocalCluster cluster) {
-    Pause.seconds(0.25);
-    int node = cluster.node(0).running() ? 0 : 1;
-    return cluster.admin().send(node, Call.get("/v1/admin/nodes")).json();
   }
 
   @Override

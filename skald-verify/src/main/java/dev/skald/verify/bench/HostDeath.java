@@ -281,12 +281,17 @@ public final class HostDeath extends Scenario {
     // The sample is polled, since waiting for it would take the normal load's connections.
     Checkouts mix = standardMix().label("backlog").duplicated(0, 0).detached().polled(1);
     mix.impatient(patient ? 0 : 1);
-    int candidates = scaled(STEPS * 1.1) * trial.cluster().size();
+    return sagasOn(trial, VICTIM, mix, scaled(STEPS));
+  }
+
+  /** So many checkouts whose sagas that node leads. */
+  static List<Job> sagasOn(Trial trial, int node, Checkouts mix, int count) {
+    int candidates = (int) Math.ceil(count * 1.1) * trial.cluster().size();
     int first = trial.engine().takeCheckoutNumbers(candidates);
     Names names = trial.engine().names();
     return IntStream.of(
-            Insight.ledBy(trial, VICTIM, true, "checkout", names::checkout, first, candidates))
-        .limit(scaled(STEPS))
+            Insight.ledBy(trial, node, true, "checkout", names::checkout, first, candidates))
+        .limit(count)
         .mapToObj(mix::numbered)
         .toList();
   }

@@ -3,6 +3,7 @@ package dev.skald.verify.bench;
 import dev.skald.verify.history.Names;
 import dev.skald.verify.http.Answer;
 import dev.skald.verify.http.Call;
+import dev.skald.verify.http.Pause;
 import dev.skald.verify.http.Reader;
 import dev.skald.verify.trial.Trial;
 import java.util.BitSet;
@@ -26,6 +27,13 @@ final class Insight {
     return IntStream.range(0, trial.cluster().size())
         .mapToObj(node -> admin.send(node, Call.get("/metrics")).text())
         .toList();
+  }
+
+  /** The directory's answer, through a node that is running. Each look takes a while. */
+  static JsonNode overview(Trial trial) {
+    Pause.seconds(0.25);
+    int node = trial.cluster().node(0).running() ? 0 : 1;
+    return trial.cluster().admin().send(node, Call.get("/v1/admin/nodes")).json();
   }
 
   /** Whether any node lists that key among its busiest objects. Metrics give only their types. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Two million reminders fall due together, while checkouts go on. */
@@ -23,6 +24,10 @@ import picocli.CommandLine.Option;
 public final class NineOClock extends Scenario {
   private static final int REMINDERS = 2_000_000;
   private static final int SECONDS_TO_FIRE = 10;
+
+  /** With a death, under a load that is given as a share of the capacity. */
+  private static final int SECONDS_WHEN_BUSY = 20;
+
   private static final int RATE = 5000;
   private static final int KILL_AFTER_SECONDS = 1;
 
@@ -49,13 +54,27 @@ public final class NineOClock extends Scenario {
       description = "calm, kill (a node, mid-burst), down (the cluster) (default: all).")
   private List<Variant> variants = new ArrayList<>();
 
+  @Mixin private LoadShare share = new LoadShare();
+
   private int sleepers;
+  private double rate;
+
+  @Override
+  List<String> prepare() {
+    require(share.isValid(), "--load or --rate is out of range");
+    return List.of();
+  }
 
   @Override
   void drive(Trial trial) {
     Checkouts mix = openShop(trial);
-    warmUp(trial, scaled(RATE), mix);
-    trial.drain();
+    if (share.isGiven()) {
+      rate = share.find(this, trial, mix, 0);
+    } else {
+      rate = scaled(RATE);
+      warmUp(trial, rate, mix);
+      trial.drain();
+    }
     // A first, small round shows how fast reminders can be set, and so when the rest can be due.
     long began = trial.engine().now();
     set(trial, scaled(REMINDERS / 10.0), System.currentTimeMillis());
@@ -81,7 +100,7 @@ public final class NineOClock extends Scenario {
     for (int i = 1; i <= Math.min(200, sleepers); i++) {
       engine.start(Jobs.peek(sleepers - i, dueAt));
     }
-    Engine.Flow load = engine.atRate(scaled(RATE), mix);
+    Engine.Flow load = engine.atRate(rate, mix);
     int from = variant == Variant.DOWN ? outage(trial, due, load, mix) : trial.awaitSecond(due);
     mark(trial, variant == Variant.DOWN ? "up" : "due");
     if (variant == Variant.KILL) {
@@ -89,9 +108,12 @@ public final class NineOClock extends Scenario {
       trial.cluster().node(0).kill();
       mark(trial, "kill");
     }
-    Span span = new Span(from, trial.awaitSecond(from + SECONDS_TO_FIRE));
+    int allowed = share.isGiven() && variant == Variant.KILL ? SECONDS_WHEN_BUSY : SECONDS_TO_FIRE;
+    Span span = new Span(from, trial.awaitSecond(from + allowed));
     Span recovery = new Span(from, trial.hold(variant == Variant.DOWN ? 15 : 3).to());
     trial.mend();
+    // The load goes on for as long as any are left, or it would flatter a slow burst.
+    Pause.until(Trial.PATIENCE.toSeconds(), () -> !anyLate(trial));
     trial.drain();
     afterAudit(
         card -> {
@@ -103,7 +125,7 @@ public final class NineOClock extends Scenario {
           card.atLeast("all were set ahead of time by", due - ready, "s", 1);
           card.atLeast("fired", (double) fired.offeredCount(instant), "", scaled(REMINDERS));
           String since = variant == Variant.DOWN ? "the cluster was healthy" : "the due time";
-          card.atMost("the last fired, after " + since, last, "s", SECONDS_TO_FIRE);
+          card.atMost("the last fired, after " + since, last, "s", allowed);
           if (variant == Variant.CALM) {
             card.atMost("checkouts' wait, p99", checkouts.waitMillis(span, 99), "ms", P99_MILLIS);
           } else {
@@ -113,6 +135,7 @@ public final class NineOClock extends Scenario {
             card.atMost("the same from %d s on".formatted(skipped), settled, "ms", P99_MILLIS);
           }
           card.atLeast("checkouts finished", checkouts.finishedPercent(span), "%", 99);
+          LoadShare.noteWindows(card, checkouts, new Span(due - 5, recovery.to()));
           if (variant == Variant.DOWN) {
             card.figure(
                 "back within 100 ms for good, after", recoveredAfter(checkouts, recovery), "s");
@@ -134,6 +157,11 @@ public final class NineOClock extends Scenario {
         });
   }
 
+  private static boolean anyLate(Trial trial) {
+    Pause.seconds(0.5);
+    return Insight.total(Insight.metrics(trial), "skald_schedules_late_seconds") > 0;
+  }
+
   /** No wait of these can be short. They may be refused, but not accepted and then dropped. */
   private static void scoreOutage(Scorecard card, Series sent, Span span) {
     card.figure("checkouts sent while it was down", (double) sent.offeredCount(span), "");
@@ -151,14 +179,13 @@ public final class NineOClock extends Scenario {
     Engine engine = trial.engine();
     trial.awaitSecond(due - 2);
     load.stop();
-    Engine.Flow meanwhile =
-        engine.atRate(scaled(RATE), standardMix().label(SENT_IN_OUTAGE).detached());
+    Engine.Flow meanwhile = engine.atRate(rate, standardMix().label(SENT_IN_OUTAGE).detached());
     trial.cluster().nodes().forEach(Child::kill);
     mark(trial, "down");
     trial.awaitSecond(due + 2);
     trial.mend();
     meanwhile.stop();
-    engine.atRate(scaled(RATE), mix);
+    engine.atRate(rate, mix);
     return (int) (engine.now() / 1_000_000);
   }
 

@@ -1,8 +1,10 @@
 package dev.skald.verify.cli;
 
+import dev.skald.verify.bench.Backlog;
 import dev.skald.verify.bench.BrownOut;
 import dev.skald.verify.bench.CheckoutBench;
 import dev.skald.verify.bench.Cold;
+import dev.skald.verify.bench.Copy;
 import dev.skald.verify.bench.Day;
 import dev.skald.verify.bench.EventsBench;
 import dev.skald.verify.bench.FlashSale;
@@ -15,6 +17,7 @@ import dev.skald.verify.bench.Rebuild;
 import dev.skald.verify.bench.RollingRestart;
 import dev.skald.verify.bench.Share;
 import dev.skald.verify.bench.Trouble;
+import dev.skald.verify.bench.Upkeep;
 import dev.skald.verify.bench.Wide;
 import dev.skald.verify.trial.Checking;
 import dev.skald.verify.trial.Verdict;
@@ -34,6 +37,9 @@ import picocli.CommandLine.Command;
       HostDeath.class,
       RollingRestart.class,
       Rebuild.class,
+      Copy.class,
+      Backlog.class,
+      Upkeep.class,
       Grow.class,
       NineOClock.class,
       BrownOut.class,

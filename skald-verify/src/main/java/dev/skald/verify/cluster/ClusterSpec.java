@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * @param launcher the command that runs {@code skald}
  * @param parent the folder in which to make a temporary one
  * @param port the first port to use, or 0 to find free ones
- * @param cpus for each node, a CPU list as {@code taskset} takes it; or empty
+ * @param cpus for each node, a CPU list as {@code taskset} takes it; or empty. Any more are for
+ *     nodes that join.
  * @param relayed whether the nodes reach each other through a {@link Network}
  * @param keep whether to leave the folder behind, however the run ends
  * @param initOptions more options for {@code skald init}
@@ -40,7 +41,7 @@ public record ClusterSpec(
 
   public ClusterSpec {
     if (!cpus.isEmpty()
-        && (cpus.size() != nodes || !cpus.stream().allMatch(list -> list.matches("\\d[\\d,-]*")))) {
+        && (cpus.size() < nodes || !cpus.stream().allMatch(list -> list.matches("\\d[\\d,-]*")))) {
       throw new IllegalArgumentException("--cpus needs one list for each node, as in 0-3:4-7:8-11");
     }
   }
@@ -54,6 +55,11 @@ public record ClusterSpec(
 
   public ClusterSpec withJavaOptions(List<String> java) {
     return new ClusterSpec(launcher, parent, nodes, port, cpus, relayed, keep, initOptions, java);
+  }
+
+  public ClusterSpec withNodes(int count) {
+    return new ClusterSpec(
+        launcher, parent, count, port, cpus, relayed, keep, initOptions, javaOptions);
   }
 
   /** So many nodes, which reach each other through a {@link Network}. */
