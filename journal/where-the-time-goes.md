@@ -111,3 +111,27 @@ The typical checkout takes seven times the limit, and the hosts are 46% idle. So
 
 The last run used neither prefixes nor the Java client, and had no fault. Do those two bring the p99 under 250 ms? Clients of each kind will run side by side, so that all meet the same machines.
 What do a router's death, a host's death, a slow trio and a rolling restart cost among hundreds of hosts? The last two have never been tried, and one machine can't hold a wave of 50 cold hosts.
+
+### The answer
+
+This is fbfee116, on 468 hosts and 23 routers again, since 600 machines were refused once more. The load lasted 490 s. These machines were a quarter slower than the last, and lost twice as much time.
+The waits are those of the periods from 170 to 380 s, which include the first three faults. A checkout's id either began with its customer's key or did not, so the hosts carried a mixture.
+
+| clients | p50, ms | p99 of each 10 s, ms |
+| --- | --- | --- |
+| Prefixes and the Java client | 82 to 132 | 196 to 346, mostly near 250 |
+| Prefixes and HTTP/1.1 | 88 to 132 | 216 to 340 |
+| The Java client alone | 118 to 211 | 283 to 553 |
+| Neither | 126 to 174 | 270 to 442, mostly near 340 |
+
+**Prefixes take off 50 ms at the median and 90 in the tail, and the Java client only 10.** We had expected more of the client. The first two minutes were a half slower than these, as the hosts compiled.
+One period had a p99 of 1.9 s for every client's checkouts, but not for events. We suspect the provider's machine, which we did not sample.
+
+| fault | checkouts' p99, with prefixes | batches of 100 events |
+| --- | --- | --- |
+| A router is killed | 307, 297, then 255 ms | no change |
+| A host is killed | 254, then 246 ms | no change |
+| A trio gets a third of its cores, for 70 s | 250 to 270 ms. It is 0.6% of the shards, so a p99 hardly sees it. | a p99 of 1.3 s for 20 s |
+| **Four waves of 39 hosts and 2 routers restart, 30 s apart** | **1.1 to 1.3 s as each wave returns,** and 340 to 710 ms between | a p50 of 1.2 s and a p99 of 3 to 11 s. Of 100 million events, 10,000 were refused. |
+
+Of 12.6 million checkouts, 6 were refused. The last reminder fired after 1.5 s, and every promise held, with one object in 2,000 read back. The waves were timed by each machine's clock, not by `skald restart`, which would have waited for each to be steady.
