@@ -56,7 +56,7 @@ class SlowHostTest {
             cure.run();
             assertThat(stage.time.runUntil(() -> slow.host().leading() > 0, 8000)).isTrue();
             assertThat(slow.saysHealthy()).isTrue();
-            assertThat(stage.time.runUntil(() -> slow.host().leading() > 1, 2500)).isFalse();
+            assertThat(stage.time.runUntil(() -> slow.host().leading() > 1, 200)).isFalse();
             assertThat(stage.time.runUntil(() -> slow.host().leading() == own, 5000)).isTrue();
           });
     }

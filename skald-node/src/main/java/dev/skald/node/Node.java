@@ -386,6 +386,9 @@ final class Node {
         "skald.router", () -> host.clusterMap().routers().contains(config.node()) ? 1 : 0);
     metrics.gauge("skald.healthy", () -> healthy() ? 1 : 0);
     metrics.gauge("skald.slow", () -> host.health().slow() ? 1 : 0);
+    metrics.gauge("skald.loop.busy.percent", () -> Math.round(100 * host.load().now().busy()));
+    metrics.gauge(
+        "skald.loop.queueing.percent", () -> Math.round(100 * host.load().now().queueing()));
     metrics.gauge("skald.steady", () -> steady() ? 1 : 0);
     metrics.gauge("skald.http.connections", server::connections);
     metrics.gauge("skald.http.open.requests", server::openRequests);

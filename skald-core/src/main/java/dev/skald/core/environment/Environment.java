@@ -33,6 +33,7 @@ public record Environment(
     LingeringWork lingering,
     VitalsBoard vitals,
     HostLoad load,
+    ClaimPacer claims,
     ArchiveQueue archive) {
 
   /** For a node that has just started. */
@@ -62,6 +63,7 @@ public record Environment(
         new LingeringWork(),
         new VitalsBoard(),
         new HostLoad(),
+        new ClaimPacer(),
         new ArchiveQueue());
   }
 

@@ -39,6 +39,11 @@ public final class MemoryShares {
     leaders.addAndGet(change);
   }
 
+  /** How many shards the node leads. */
+  public int leaders() {
+    return leaders.get();
+  }
+
   /** What each leader may cache. Followers cache nothing, so leaders divide their shares too. */
   public long cacheBytes() {
     Division division = division();

@@ -40,7 +40,7 @@ public final class Frames {
     MOVE_POLL,
     /** The answer. */
     MOVE_STATUS,
-    /** A shard's preferred leader is ready to lead it. */
+    /** A follower is ready to lead its shard. */
     CLAIM,
     /** A frame of a relayed kind, for a loop to take or to pass on. */
     RELAY,
@@ -58,8 +58,8 @@ public final class Frames {
     RUNNER_ANSWER,
     /** Frames of any kinds and origins, on their way to a router or from one. */
     BUNDLE,
-    /** A leader that can't keep up asks the shard's preferred leader to claim it. */
-    RECALL,
+    /** A leader with too much to do invites its followers to claim the shard. */
+    OFFER,
     /** A former leader tells its successor how a call has ended, or that some have yet to. */
     LATE_ANSWER;
 
@@ -72,7 +72,7 @@ public final class Frames {
     public boolean relayed() {
       return switch (this) {
         case REPLICATION, ADD_LEARNER, SPLIT_NOTICE, RELAY, PROBE -> false;
-        case MOVE_POLL, MOVE_STATUS, CLAIM, RECALL, LATE_ANSWER, GREETING, BUNDLE -> false;
+        case MOVE_POLL, MOVE_STATUS, CLAIM, OFFER, LATE_ANSWER, GREETING, BUNDLE -> false;
         default -> true;
       };
     }

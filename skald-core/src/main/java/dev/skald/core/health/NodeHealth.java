@@ -105,14 +105,13 @@ public final class NodeHealth {
     // It takes much lag to become slow, and only some to stay so.
     int laggards = count(r -> r.lag() == Lag.MUCH || (slow && r.lag() == Lag.SOME));
     boolean lagging = 2 * laggards > count(replica -> replica.lag() != null);
-    if (slowness.update(lagging, now) != slow) {
+    boolean compared = 2 * count(ReplicaHealth::allInSync) > count(replica -> true);
+    if (slowness.update(lagging, compared, now) != slow) {
       slow = !slow;
       if (slow) {
         LOG.warn("This node is much slower than its peers, and hands over the shards it leads.");
       } else {
-        LOG.info(
-            "This node keeps up with its peers again, and takes its shards back {}.",
-            unreliable() ? "only when they are needed, since it keeps turning slow" : "one by one");
+        LOG.info("This node keeps up with its peers again, and may take its shards back.");
       }
     }
   }
@@ -152,11 +151,6 @@ public final class NodeHealth {
   /** Whether it is much slower than its peers. */
   public boolean slow() {
     return slow;
-  }
-
-  /** Whether it keeps turning slow. Only the first loop may ask. */
-  public boolean unreliable() {
-    return slowness.unreliable(loop.millis());
   }
 
   /** Whether it has caught up, yet reaches no leader at all. */

@@ -18,37 +18,39 @@ final class Slowness {
   private static final long LONGEST_PROBATION_MILLIS = 300_000;
   private static final long RELAPSE_MILLIS = 120_000;
 
-  /** How long a verdict is held against it. */
-  private static final long MEMORY_MILLIS = 600_000;
-
   /** A longer gap between two looks was a pause, and says nothing of the time in between. */
   private static final long LONGEST_STEP_MILLIS = 200;
+
+  /** With its peers away it lags behind nobody, which counts this many times less. */
+  private static final long UNCOMPARED_PARTS = 10;
 
   private long lookedAt;
   private long evidence;
   private long probation;
   private long recoveredAt;
   private boolean slow;
-  private boolean repeated;
 
   Slowness(long now) {
     lookedAt = now;
-    recoveredAt = now - MEMORY_MILLIS;
+    recoveredAt = now - RELAPSE_MILLIS;
   }
 
-  /** Takes whether most of its leaders find it lagging now, and returns whether it is slow. */
-  boolean update(boolean lagging, long now) {
+  /**
+   * Takes whether most of its leaders find it lagging now, and whether most have another follower
+   * to compare it with. Returns whether it is slow.
+   */
+  boolean update(boolean lagging, boolean compared, long now) {
     long step = Math.min(now - lookedAt, LONGEST_STEP_MILLIS);
     lookedAt = now;
+    long credit = slow && !compared ? step / UNCOMPARED_PARTS : step;
     evidence =
-        Math.clamp(evidence + (lagging ? step : -step), 0, slow ? probation : EVIDENCE_MILLIS);
+        Math.clamp(evidence + (lagging ? step : -credit), 0, slow ? probation : EVIDENCE_MILLIS);
     if (slow && lagging) {
       // A host whose neighbours come and go keeps up for much of the time, but never for long.
       evidence = Math.max(evidence, FIRST_PROBATION_MILLIS);
     }
     if (!slow && evidence == EVIDENCE_MILLIS) {
       slow = true;
-      repeated = now - recoveredAt < MEMORY_MILLIS;
       probation =
           now - recoveredAt < RELAPSE_MILLIS
               ? Math.min(2 * probation, LONGEST_PROBATION_MILLIS)
@@ -59,10 +61,5 @@ final class Slowness {
       recoveredAt = now;
     }
     return slow;
-  }
-
-  /** Whether it has turned slow more than once, and has not kept up for long since. */
-  boolean unreliable(long now) {
-    return repeated && (slow || now - recoveredAt < MEMORY_MILLIS);
   }
 }

@@ -259,7 +259,7 @@ public final class Worker {
     }
     health.report(index, shards.tick(willingness()), loop.millis(), gateway());
     if (index == 0) {
-      env.rejoinPacer().setUnreliable(health.unreliable());
+      env.claims().setSlow(health.slow(), loop.millis());
     }
     if (index == 0 && env.rejoinPacer().refilling() && health.whole()) {
       env.rejoinPacer().endRefilling();
@@ -272,7 +272,6 @@ public final class Worker {
     }
     NodeSpec self = env.clusterMap().node(env.node());
     if (health.slow() || (self != null && self.leadsNothing())) {
-      env.rejoinPacer().startOver();
       return Willingness.RELUCTANT;
     }
     return Willingness.WILLING;

@@ -8,49 +8,88 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Moves a shard's leadership away from a node that does not want it, and back to the preferred one.
- * That replica asks for it, since only its own node knows whether it is ready for more work.
+ * Moves a shard's leadership away from a node that does not want it or can't carry it, and back to
+ * the preferred one. A follower asks for it, since only its own node knows whether it is ready for
+ * more work. A leader with too much to do invites that with an {@link Offer}.
  *
  * <p>A replica that is nearer home than its leader asks too, in case the preferred one is away.
- *
- * <p>A node that keeps turning slow asks only when its stand-in can't keep up, and recalls it.
  *
  * <p>While two builds run, a shard stays away from the one that could not change what the other has
  * stored, unless its leader has nobody else to turn to.
  */
 final class LeaderPlacement {
-  /** How long a leader is left alone, after its election and after each claim. */
-  private static final long REST_MILLIS = 2000;
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderPlacement.class);
 
-  /** How long a leader remembers a claim, while the claimant's log catches up with its own. */
-  private static final long CLAIM_MILLIS = 500;
+  /** How long a leader is left alone, after its election and after each claim. */
+  private static final long REST_MILLIS = 1000;
+
+  /** How long a claim or an offer stands. A claimant's log catches up with the leader's in it. */
+  private static final long STANDING_MILLIS = 500;
+
+  private static final long OFFER_MILLIS = 200;
+
+  /** Congestion must last this long, and twice as long before a node gives up its own shard. */
+  private static final long CONGESTED_MILLIS = 1000;
+
+  /** Why a follower claims its shard. Sent by position, and 0.5.0 sends none. */
+  private enum Reason {
+    RANK("which should lead it"),
+    EVENNESS("to share out an absent node's work"),
+    RELIEF("since this node can't keep up");
+
+    final String text;
+
+    Reason(String text) {
+      this.text = text;
+    }
+  }
+
+  private static final Reason[] REASONS = Reason.values();
 
   private final Environment env;
   private final Loop loop;
   private boolean hasLed;
-  private boolean preparing;
-  private long restUntil;
-  private long claimedUntil;
-  private int claimant = Replica.NOBODY;
   private boolean hadHome;
-  private long nextRecall;
-  private long recalledUntil = Long.MIN_VALUE;
+  private long restUntil;
+
+  /** On a leader, what it would offer. On a follower, what it was last offered. */
+  private Offer offer = Offer.NONE;
+
+  private long offeredAt;
+
+  // On a follower.
+  private boolean preparing;
+
+  // On a leader.
+  private int claimant = Replica.NOBODY;
+  private Reason claimantsReason = Reason.RANK;
+  private long claimedUntil;
 
   LeaderPlacement(Environment env, Loop loop) {
     this.env = env;
     this.loop = loop;
-    leaderChanged();
+    leaderChanged(Replica.NOBODY);
   }
 
-  void leaderChanged() {
-    restUntil = loop.millis() + REST_MILLIS;
-    nextRecall = restUntil;
+  void leaderChanged(int leader) {
+    offeredAt = loop.millis();
+    restUntil = offeredAt + REST_MILLIS;
+    offer = Offer.NONE;
     claimant = Replica.NOBODY;
     preparing = false;
+    if (leader == env.node()) {
+      hasLed = true;
+      env.claims().restartProof(offeredAt);
+    }
   }
 
   /** Has the members that are nearest home campaign first. */
@@ -79,77 +118,151 @@ final class LeaderPlacement {
   }
 
   /** On a replica that is fit to lead, claims the shard when its time has come. */
-  void tick(ShardSpec spec, Replica replica, CheckpointPolicy checkpoints) {
+  void claimIfDue(ShardSpec spec, Replica replica, CheckpointPolicy checkpoints, Burden own) {
     long now = loop.millis();
     int leader = replica.leader();
-    hasLed |= leader == env.node();
     if (!spec.isOn(env.node()) || leader == env.node() || leader == Replica.NOBODY) {
       return;
     }
+    if (now - offeredAt > STANDING_MILLIS) {
+      offer = Offer.NONE;
+    }
     if (replica.behind()) {
-      env.rejoinPacer().behind(now);
+      env.claims().restartProof(now);
     } else if (env.rejoinPacer().cold()) {
       // Among cold nodes, a loop that led two shards would hold everyone up.
       if (spec.nodes().getFirst() == env.node() && !hasLed && !replica.wouldRatherFollow()) {
-        claim(spec, leader);
+        claim(spec, leader, Reason.RANK);
       }
     } else if (preparing) {
+      env.claims().restartProof(now);
       if (!checkpoints.hurrying()) {
         preparing = false;
         restUntil = now + REST_MILLIS;
-        env.rejoinPacer().claimed(now);
-        claim(spec, leader);
+        claim(spec, leader, reasonToClaim(spec, leader, own));
       }
-    } else if (outranks(env.node(), leader, spec)
-        && now >= restUntil
-        && isWorthClaiming(leader, now)
-        && env.rejoinPacer().mayClaim(now)) {
+    } else if (now >= restUntil
+        && reasonToClaim(spec, leader, own) != null
+        && env.claims().mayClaim(own.load(), env.shares().leaders(), now)) {
       // A new leader must first unpack, on its loop, every batch since its last checkpoint.
       preparing = true;
       checkpoints.hurry();
     }
   }
 
-  private boolean isWorthClaiming(int leader, long now) {
-    return !env.rejoinPacer().unreliable()
-        || now < recalledUntil
-        || remoteness(env.node()) < remoteness(leader);
+  private @Nullable Reason reasonToClaim(ShardSpec spec, int leader, Burden own) {
+    boolean outranks = outranks(env.node(), leader, spec);
+    if (!outranks && (offer.equals(Offer.NONE) || isFurther(env.node(), leader))) {
+      return null;
+    }
+    if (isFurther(leader, env.node()) && !own.load().congested()) {
+      return Reason.RANK;
+    }
+    if (env.claims().unreliable(loop.millis())) {
+      return outranks && offer.need() == Offer.Need.CONGESTED ? Reason.RANK : null;
+    }
+    // When neither has room, the work is best shared as it was planned. 0.5.0 does not say.
+    if (!own.load().hasRoom() && offer.need() == Offer.Need.NONE && offersAreKnown()) {
+      return null;
+    }
+    if (outranks) {
+      return Reason.RANK;
+    }
+    if (offer.evenedBy(own, standingIn(), spec.end() - spec.id())) {
+      return Reason.EVENNESS;
+    }
+    return offer.relievedBy(own) ? Reason.RELIEF : null;
   }
 
-  /** On a leader that can't keep up. */
-  void recallPreferred(ShardSpec spec) {
-    int preferred = spec.nodes().getFirst();
-    if (preferred != env.node()
-        && loop.millis() >= nextRecall
-        && env.clusterMap().agreement().writes(Format.V6)) {
-      nextRecall = loop.millis() + REST_MILLIS / 2;
-      loop.send(preferred, Frames.start(Frames.Kind.RECALL, spec.id(), 0).toBytes());
+  private boolean isFurther(int node, int other) {
+    return remoteness(node) > remoteness(other);
+  }
+
+  private boolean offersAreKnown() {
+    return env.clusterMap().agreement().writes(Format.V6);
+  }
+
+  /** How many hashes this node leads in other nodes' place. */
+  private long standingIn() {
+    long hashes = 0;
+    for (ShardSpec shard : env.topology().shardsOn(env.node())) {
+      if (shard.nodes().getFirst() != env.node() && env.leaders().of(shard.id()) == env.node()) {
+        hashes += shard.end() - shard.id();
+      }
+    }
+    return hashes;
+  }
+
+  private void claim(ShardSpec spec, int leader, @Nullable Reason reason) {
+    if (reason != null) {
+      Output frame = Frames.start(Frames.Kind.CLAIM, spec.id(), 1);
+      loop.send(leader, (reason == Reason.RANK ? frame : frame.u8(reason.ordinal())).toBytes());
     }
   }
 
-  void recalled() {
-    recalledUntil = loop.millis() + REST_MILLIS;
+  /** On a leader, whose shard has run that many turns in the last second. */
+  void offerIfDue(ShardSpec spec, Replica replica, Burden own, long turns) {
+    long now = loop.millis();
+    if (now - offeredAt < OFFER_MILLIS || !offersAreKnown()) {
+      return;
+    }
+    offeredAt = now;
+    int preferred = spec.nodes().getFirst();
+    boolean standsIn = preferred != env.node();
+    // A new leader has a backlog to clear, and each shard that it gives up may have been enough.
+    long settled = Math.min(now - restUntil, env.claims().millisSinceSetback(now));
+    long congested = Math.min(own.congestedMillis(), settled);
+    Offer.Need need =
+        congested >= (standsIn ? 1 : 2) * CONGESTED_MILLIS
+            ? Offer.Need.CONGESTED
+            : standsIn && !own.load().hasRoom() ? Offer.Need.NO_ROOM : Offer.Need.NONE;
+    boolean forLong =
+        standsIn && (!replica.canTransferTo(preferred) || replica.reluctant(preferred));
+    long hashes = forLong ? standingIn() : 0;
+    if (need == Offer.Need.NONE && hashes <= spec.end() - spec.id()) {
+      offer = Offer.NONE;
+      return;
+    }
+    offer = new Offer(need, turns, own.turns(), hashes);
+    byte[] frame = offer.toFrame(spec.id());
+    spec.nodes().stream()
+        .filter(node -> node != env.node())
+        .forEach(node -> loop.send(node, frame));
   }
 
-  private void claim(ShardSpec spec, int leader) {
-    loop.send(leader, Frames.start(Frames.Kind.CLAIM, spec.id(), 0).toBytes());
+  void offered(int node, Input frame, int leader) {
+    if (node == leader) {
+      offer = Offer.read(frame);
+      offeredAt = loop.millis();
+    }
   }
 
   /** Of two claims, it keeps that of the member that comes first. */
-  void claimedBy(int node, ShardSpec spec) {
+  void claimedBy(int node, Input frame, ShardSpec spec) {
+    Reason reason = frame.remaining() > 0 ? frame.oneOf(REASONS) : Reason.RANK;
     List<Integer> order = succession(spec);
     if (claimant == Replica.NOBODY
         || loop.millis() >= claimedUntil
         || order.indexOf(node) <= order.indexOf(claimant)) {
       claimant = node;
+      claimantsReason = reason;
       keepClaimOf(node);
+    }
+  }
+
+  void handingOver(int successor, ShardSpec spec) {
+    if (successor == claimant) {
+      LOG.info("Shard {} goes to n{}, {}.", spec.id(), successor + 1, claimantsReason.text);
+      if (claimantsReason == Reason.RELIEF) {
+        env.claims().setback(loop.millis());
+      }
     }
   }
 
   /** The leader is getting ready to hand over to that node. */
   void keepClaimOf(int node) {
     if (node == claimant) {
-      claimedUntil = loop.millis() + CLAIM_MILLIS;
+      claimedUntil = loop.millis() + STANDING_MILLIS;
     }
   }
 
@@ -172,11 +285,21 @@ final class LeaderPlacement {
   private int claimant(ShardSpec spec, Replica replica) {
     return claimant != Replica.NOBODY
             && loop.millis() < claimedUntil
-            && outranks(claimant, env.node(), spec)
+            && claimHolds(spec)
             && replica.canTransferTo(claimant)
             && !isStepBack(claimant)
         ? claimant
         : Replica.NOBODY;
+  }
+
+  private boolean claimHolds(ShardSpec spec) {
+    return switch (claimantsReason) {
+      case RANK -> outranks(claimant, env.node(), spec);
+      case EVENNESS -> offer.standingIn() > 0;
+      case RELIEF ->
+          offer.need() == Offer.Need.CONGESTED
+              && env.claims().millisSinceSetback(loop.millis()) >= CONGESTED_MILLIS;
+    };
   }
 
   private boolean isStepBack(int node) {

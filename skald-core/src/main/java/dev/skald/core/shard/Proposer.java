@@ -17,8 +17,8 @@ import dev.skald.core.state.CheckpointPolicy;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.UnreadableRowException;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ final class Proposer {
   private final Supplier<Speculation> speculations;
   private final Supplier<byte[]> migration;
   private final Stoppages stoppages;
-  private final Consumer<AnswersOwed> onHandOver;
+  private final BiConsumer<Integer, AnswersOwed> onHandOver;
 
   /** Null once the term is over, and while an entry of the last speculation is still to commit. */
   private @Nullable Speculation speculation;
@@ -107,7 +107,7 @@ final class Proposer {
       Supplier<Speculation> speculations,
       Supplier<byte[]> migration,
       Stoppages stoppages,
-      Consumer<AnswersOwed> onHandOver) {
+      BiConsumer<Integer, AnswersOwed> onHandOver) {
     this.onHandOver = onHandOver;
     this.stoppages = stoppages;
     this.node = node;
@@ -214,7 +214,7 @@ final class Proposer {
       dropSpeculation(node);
       propose(split);
     } else if (successor != Replica.NOBODY) {
-      onHandOver.accept(leader.passAnswersOn(term, successor));
+      onHandOver.accept(successor, leader.passAnswersOn(term, successor));
       end(successor);
       replica.transferTo(successor);
     }

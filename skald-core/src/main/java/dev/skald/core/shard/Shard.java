@@ -263,8 +263,8 @@ final class Shard implements Replica.Owner {
         }
       }
       case MOVE_POLL, MOVE_STATUS -> reconfiguration.receive(node, kind, frame);
-      case CLAIM -> placement.claimedBy(node, spec);
-      case RECALL -> placement.recalled();
+      case CLAIM -> placement.claimedBy(node, frame, spec);
+      case OFFER -> placement.offered(node, frame, replica.leader());
       case LATE_ANSWER -> awaited.receive(frame, loop.millis());
       case SPLIT_NOTICE -> checkpoints.hurry();
       default -> leaderFrames.receive(speculation(), node, kind, frame);
@@ -415,7 +415,7 @@ final class Shard implements Replica.Owner {
             () -> newSpeculation(term),
             () -> Migration.nextBatch(state, spec, loop),
             stoppages,
-            owed::add);
+            this::handingOver);
     if (Migration.isDue(state)) {
       if (env.catalog().hasPrefixes()) {
         throw new IllegalStateException("This build can't run here. " + Migration.NO_PREFIXES);
@@ -425,6 +425,11 @@ final class Shard implements Replica.Owner {
           spec.id());
     }
     tryToStart(proposer);
+  }
+
+  private void handingOver(int successor, AnswersOwed answers) {
+    owed.add(answers);
+    placement.handingOver(successor, spec);
   }
 
   private void tryToStart(Proposer elected) {
@@ -454,8 +459,8 @@ final class Shard implements Replica.Owner {
   @Override
   public void leaderChanged(int term, int node) {
     this.term = term;
-    placement.leaderChanged();
     leaderFrames.leaderChanged(node);
+    placement.leaderChanged(node);
     env.leaders().observe(spec.id(), node);
     if (proposer != null && (term != proposer.term() || node != env.node())) {
       stopLeading(node);
@@ -585,7 +590,7 @@ final class Shard implements Replica.Owner {
         });
   }
 
-  void tick(Willingness willingness) {
+  void tick(Willingness willingness, Burden burden) {
     if (splitChild != null) {
       tendChild(splitChild);
     }
@@ -607,10 +612,10 @@ final class Shard implements Replica.Owner {
     placement.orderSuccession(spec, replica);
     replica.setReluctant(willingness != Willingness.WILLING);
     if (willingness == Willingness.WILLING && trouble().isEmpty()) {
-      placement.tick(spec, replica, checkpoints);
+      placement.claimIfDue(spec, replica, checkpoints, burden);
     }
-    if (leads() && counters.strained()) {
-      placement.recallPreferred(spec);
+    if (leads()) {
+      placement.offerIfDue(spec, replica, burden, counters.load());
     }
     owed.forEach(AnswersOwed::tick);
     owed.removeIf(AnswersOwed::isSettled);

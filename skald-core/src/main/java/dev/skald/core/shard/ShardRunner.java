@@ -40,6 +40,7 @@ public final class ShardRunner {
   private final LoadMeter meter;
   private long ticks;
   private long tickedAt;
+  private long uncongestedAt;
   private long secondBeganAt;
 
   // For other threads, as of the last tick.
@@ -177,7 +178,7 @@ public final class ShardRunner {
 
   /** Returns the health of each voting replica. */
   public List<ReplicaHealth> tick(Willingness willingness) {
-    measureLoad();
+    Burden burden = measureBurden();
     replicas.childBootstrap().tick();
     replicas.leaderStarts.tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
@@ -186,7 +187,7 @@ public final class ShardRunner {
     List<ReplicaHealth> members = new ArrayList<>();
     Map<Integer, Leadership> taking = new TreeMap<>();
     for (ShardSupervisor supervisor : replicas.all()) {
-      supervisor.tick(willingness);
+      supervisor.tick(willingness, burden);
       led += supervisor.test(Shard::leads) ? 1 : 0;
       owes |= supervisor.test(Shard::owesAnswers);
       if (supervisor.spec().isOn(env.node())) {
@@ -211,14 +212,18 @@ public final class ShardRunner {
     return members;
   }
 
-  private void measureLoad() {
+  private Burden measureBurden() {
     long now = loop.millis();
     long wait = now - tickedAt - Leaders.TICK_MILLIS;
     tickedAt = now;
+    long turns = 0;
     for (ShardSupervisor supervisor : replicas.all()) {
       wait = Math.max(wait, supervisor.queueDelayMillis());
+      turns += supervisor.turnsLed();
     }
     meter.observe(loop.nanos(), loop.busyNanos() - scheduler.bulkNanos(), wait);
+    uncongestedAt = meter.load().congested() ? uncongestedAt : now;
+    return new Burden(meter.load(), turns, now - uncongestedAt);
   }
 
   /** How many shards it leads. Any thread may ask. */

@@ -197,7 +197,7 @@ final class ShardSupervisor {
     }
   }
 
-  void tick(Willingness willingness) {
+  void tick(Willingness willingness, Burden burden) {
     stopIfHalted();
     if (shard != null && store.damaged()) {
       rebuild(new DamagedException("its store is damaged", null));
@@ -207,7 +207,7 @@ final class ShardSupervisor {
     if (pending != null) {
       follow(pending);
     }
-    with(open -> open.tick(willingness));
+    with(open -> open.tick(willingness, burden));
   }
 
   private void stopIfHalted() {
@@ -235,6 +235,10 @@ final class ShardSupervisor {
 
   void endSecond(long millis) {
     counters.endSecond(millis, queueDelayMillis());
+  }
+
+  long turnsLed() {
+    return shard != null && shard.leads() ? counters.load() : 0;
   }
 
   long queueDelayMillis() {

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class SlownessTest {
   private final Slowness slowness = new Slowness(0);
   private long now;
+  private boolean compared = true;
 
   @Test
   void aHostThatIsQuickOnlyWhileIdleIsTriedEverLessOften() {
@@ -37,18 +38,10 @@ class SlownessTest {
   }
 
   @Test
-  void aSecondVerdictIsHeldAgainstAHostForTenMinutes() {
+  void aSlowHostDoesNotRecoverMerelyBecauseAPeerRestarts() {
     timeUntil(true);
-    timeUntil(false);
-    assertThat(slowness.unreliable(now)).isFalse();
-
-    pass(false, 300_000);
-    timeUntil(true);
-    timeUntil(false);
-    pass(false, 599_000);
-    assertThat(slowness.unreliable(now)).isTrue();
-    pass(false, 1000);
-    assertThat(slowness.unreliable(now)).isFalse();
+    compared = false;
+    assertThat(timeUntil(false)).isEqualTo(30_000);
   }
 
   private long timeUntil(boolean slow) {
@@ -63,7 +56,7 @@ class SlownessTest {
     boolean slow = false;
     for (long left = millis; left > 0; left -= 20) {
       now += 20;
-      slow = slowness.update(lagging, now);
+      slow = slowness.update(lagging, compared, now);
     }
     return slow;
   }

@@ -1,0 +1,178 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.port.Growth;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.shard.ShardStatus;
+import dev.skald.testkit.cluster.Costs;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import dev.skald.tidewell.Stock;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node takes shards as fast as it proves that it can carry them, and gives up what it can't. */
+class LeadingUnderLoadTest {
+  private static final Settings SETTINGS = new Settings(Stage.RETENTION, 1 << 20, 64);
+
+  /** Each shard's writes in a second. */
+  private static final int WRITES = 100;
+
+  @ParameterizedTest
+  @CsvSource({"3, 3, 6", "3, 3, 18", "5, 5, 20"})
+  void theSurvivorsOfADeathAreEvenWithinFiveSecondsAndStaySo(int nodes, int copies, int shards) {
+    Stage.play(
+        new Layout(nodes, 1, shards, SETTINGS).withCopies(copies),
+        2,
+        stage -> {
+          load(stage, shards, 0.5 * nodes / shards);
+          Node dead = stage.cluster.node(1);
+          dead.crash();
+          stage.time.runFor(5000);
+
+          IntSummaryStatistics led =
+              stage.others(dead).stream().mapToInt(each -> leading(each)).summaryStatistics();
+          assertThat(led.getSum()).isEqualTo(shards);
+          assertThat(led.getMax()).isEqualTo(led.getMin());
+          assertNothingMoves(stage, 5000);
+        });
+  }
+
+  @Test
+  void aNodeThatReturnsTakesItsNextShardOnlyWhileItHasRoom() {
+    Stage.play(
+        new Layout(3, 1, 9, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 9, 0.1);
+          Node node = stage.cluster.node(1);
+          node.crash();
+          stage.time.runFor(2000);
+          node.start();
+          costEachShard(node, 0.9);
+          stage.await(() -> leading(node) > 0);
+          assertThat(stage.time.runUntil(() -> leading(node) > 1, 10_000)).isFalse();
+
+          costEachShard(node, 0.1);
+          assertThat(stage.time.runUntil(() -> leading(node) == 3, 10_000)).isTrue();
+        });
+  }
+
+  @Test
+  void aCongestedLeaderGivesUpOnlyWhatItMustAndTakesItBackLater() {
+    Stage.play(
+        new Layout(3, 1, 9, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 9, 0.1);
+          Node node = stage.cluster.node(1);
+          costEachShard(node, 0.4);
+          assertThat(stage.time.runUntil(() -> leading(node) < 3, 4000)).isTrue();
+          stage.time.runFor(1900);
+          assertThat(leading(node)).isEqualTo(2);
+          assertThat(node.host().load().now().congested()).isFalse();
+
+          costEachShard(node, 0.1);
+          assertThat(stage.time.runUntil(() -> leading(node) == 3, 5000)).isTrue();
+        });
+  }
+
+  @Test
+  void whenAllAreOverloadedNothingMoves() {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 6, 0.7);
+          assertThat(stage.cluster.nodes()).allMatch(each -> each.host().load().now().congested());
+          assertNothingMoves(stage, 10_000);
+        });
+  }
+
+  @Test
+  void withOneShardAHostAShardThatIsTooMuchForAnyStaysWhereItIs() {
+    Stage.play(
+        new Layout(9, 1, 9, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 9, 0.25);
+          write(stage, stage.keyOn(4, "stock"), 4 * WRITES);
+          assertNothingMoves(stage, 15_000);
+          assertThat(stage.leader(4).host().load().now().congested()).isTrue();
+        });
+  }
+
+  @Test
+  void withOneShardAHostAPoorHostTriesTwiceAndThenLeavesItsShardAlone() {
+    Stage.play(
+        new Layout(9, 1, 9, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 9, 0.25);
+          Node poor = stage.leader(4);
+          int before = terms(stage);
+          costEachShard(poor, 1.3);
+          stage.time.runFor(15_000);
+
+          assertThat(leading(poor)).isZero();
+          assertThat(terms(stage) - before).isLessThanOrEqualTo(3);
+          assertNothingMoves(stage, 15_000);
+        });
+  }
+
+  @Test
+  void noShardLeavesHomeForRoom() {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS)
+            .with(new Growth(0, Growth.DEFAULT_REBUILD_AFTER), 3)
+            .withHome(List.of("z0")),
+        1,
+        stage -> {
+          Node home = stage.cluster.node(0);
+          stage.await(() -> leading(home) == 6);
+          load(stage, 6, 0.2);
+          assertThat(home.host().load().now().congested()).isTrue();
+          assertNothingMoves(stage, 10_000);
+        });
+  }
+
+  private static int leading(Node node) {
+    return node.host().leading();
+  }
+
+  private static void assertNothingMoves(Stage stage, long millis) {
+    int before = terms(stage);
+    stage.time.runFor(millis);
+    assertThat(terms(stage)).as("the sum of the terms").isEqualTo(before);
+  }
+
+  private static int terms(Stage stage) {
+    return stage.cluster.leaders().values().stream().mapToInt(ShardStatus::term).sum();
+  }
+
+  /** Writes to every shard, so that each takes that share of its leader's loop. */
+  private static void load(Stage stage, int shards, double share) {
+    stage.time.runFor(4000);
+    stage.cluster.nodes().forEach(node -> costEachShard(node, share));
+    for (int shard = 0; shard < shards; shard++) {
+      write(stage, stage.keyOn(shard, "stock"), WRITES);
+    }
+    stage.time.runFor(3000);
+  }
+
+  /** A write runs the application's code twice: to read the call, and for its turn. */
+  private static void costEachShard(Node node, double share) {
+    node.setCosts(new Costs(share * 1e6 / WRITES / 2, 0, 0, 0));
+  }
+
+  private static void write(Stage stage, String key, int perSecond) {
+    Request call = stage.client.call("stock", key, new Stock.Restock(1));
+    stage.cluster.node(2).submit(List.of(call), answers -> {});
+    stage.time.afterMicros(1_000_000 / perSecond, () -> write(stage, key, perSecond));
+  }
+}

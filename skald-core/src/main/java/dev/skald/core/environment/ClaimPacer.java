@@ -1,0 +1,76 @@
+package dev.skald.core.environment;
+
+import dev.skald.core.scheduler.Load;
+
+/**
+ * Lets a node take shards as fast as it proves that it can carry them: one at a time, and the more
+ * slowly the less room it has. Any thread may use it.
+ */
+public final class ClaimPacer {
+  /** Even an idle node shows for this long what its last shard costs it. */
+  private static final long LEAST_PROOF_MILLIS = 200;
+
+  // What is added to that for a loop that is always busy, and for one whose work always waits.
+  private static final long BUSY_PROOF_MILLIS = 3000;
+  private static final long QUEUEING_PROOF_MILLIS = 5000;
+
+  /** How long it claims nothing after a setback. That doubles with each that follows. */
+  private static final long FIRST_REST_MILLIS = 2000;
+
+  private static final int MOST_DOUBLINGS = 5;
+
+  /** Setbacks are forgotten once it has had none for this long. */
+  private static final long MEMORY_MILLIS = 600_000;
+
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  private long provingSince = LONG_AGO;
+  private long setbackAt = LONG_AGO;
+  private int setbacks;
+  private boolean slow;
+
+  /** What the node carries is changing, as while it catches up or takes a shard over. */
+  public synchronized void restartProof(long now) {
+    provingSince = now;
+  }
+
+  /**
+   * Takes the node's turn at claiming, if that is due.
+   *
+   * @param led how many shards the node leads. The more they are, the less one more adds.
+   */
+  public synchronized boolean mayClaim(Load load, int led, long now) {
+    double proof = BUSY_PROOF_MILLIS * load.busy() + QUEUEING_PROOF_MILLIS * load.queueing();
+    long rest = FIRST_REST_MILLIS << Math.clamp(setbacks - 1, 0, MOST_DOUBLINGS);
+    if (now - provingSince < LEAST_PROOF_MILLIS + proof / Math.max(1, led)
+        || now - setbackAt < rest) {
+      return false;
+    }
+    provingSince = now;
+    return true;
+  }
+
+  /** The node has had to give up work that it could not carry. */
+  public synchronized void setback(long now) {
+    setbacks = now - setbackAt < MEMORY_MILLIS ? setbacks + 1 : 1;
+    setbackAt = now;
+  }
+
+  /** Call it at each tick. Being found slow is one setback, for as long as that lasts. */
+  public synchronized void setSlow(boolean slowNow, long now) {
+    if (slowNow && !slow) {
+      setback(now);
+    }
+    slow = slowNow;
+    setbackAt = slow ? now : setbackAt;
+  }
+
+  public synchronized long millisSinceSetback(long now) {
+    return now - setbackAt;
+  }
+
+  /** Whether it keeps having setbacks, so that its shards are better off where they are. */
+  public synchronized boolean unreliable(long now) {
+    return setbacks > 1 && now - setbackAt < MEMORY_MILLIS;
+  }
+}
