@@ -85,8 +85,9 @@ class ReturnTest {
 
           assertThat(looksAtSnapshots).isPositive();
           assertThat(gainedAt).hasSize(3);
-          assertThat(gainedAt.get(1) - gainedAt.get(0)).isGreaterThan(2_500_000);
-          assertThat(gainedAt.get(2) - gainedAt.get(1)).isGreaterThan(1_000_000);
+          // It is idle. LeadingUnderLoadTest has a node that must prove its room.
+          assertThat(gainedAt.get(1) - gainedAt.get(0)).isGreaterThan(200_000);
+          assertThat(gainedAt.get(2) - gainedAt.get(1)).isGreaterThan(200_000);
         });
   }
 }

@@ -7,6 +7,9 @@ import dev.skald.core.scheduler.Load;
  * slowly the less room it has. Any thread may use it.
  */
 public final class ClaimPacer {
+  /** Its replicas must have been level for this long. */
+  private static final long LEVEL_MILLIS = 2000;
+
   /** Even an idle node shows for this long what its last shard costs it. */
   private static final long LEAST_PROOF_MILLIS = 200;
 
@@ -29,9 +32,14 @@ public final class ClaimPacer {
   private int setbacks;
   private boolean slow;
 
-  /** What the node carries is changing, as while it catches up or takes a shard over. */
+  /** The node is taking a shard over. */
   public synchronized void restartProof(long now) {
-    provingSince = now;
+    provingSince = Math.max(provingSince, now);
+  }
+
+  /** One of the node's replicas is new, or is catching up. */
+  public void behind(long now) {
+    restartProof(now + LEVEL_MILLIS);
   }
 
   /**

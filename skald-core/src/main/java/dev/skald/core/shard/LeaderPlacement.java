@@ -128,7 +128,7 @@ final class LeaderPlacement {
       offer = Offer.NONE;
     }
     if (replica.behind()) {
-      env.claims().restartProof(now);
+      env.claims().behind(now);
     } else if (env.rejoinPacer().cold()) {
       // Among cold nodes, a loop that led two shards would hold everyone up.
       if (spec.nodes().getFirst() == env.node() && !hasLed && !replica.wouldRatherFollow()) {

@@ -128,6 +128,9 @@ final class Shard implements Replica.Owner {
     this.leaderStarts = leaderStarts;
     lastIndexAtOpen = log.lastIndex();
     placement = new LeaderPlacement(env, loop);
+    if (spec.isOn(env.node())) {
+      env.claims().behind(loop.millis());
+    }
     stoppages = new Stoppages(spec.id(), loop, env.observer());
     deletions = new MissedDeletions(loop, store, env.settings().eraseWithin());
     retainedCut = new RetainedCut(env.node(), loop, store, env.settings().eraseWithin());
