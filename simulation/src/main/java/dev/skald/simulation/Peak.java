@@ -50,6 +50,7 @@ final class Peak {
   private static final int PROVIDER_MILLIS = 300;
   private static final int EVENT_BATCH = 200;
   private static final int SETTLE_MILLIS = 1000;
+  private static final int SHEDDING_MILLIS = 4000;
   private static final int RECOVERY_MILLIS = 3000;
   private static final int WAVES = 30;
   private static final int WAVE_MILLIS = 3000;
@@ -97,7 +98,7 @@ final class Peak {
     machines.applyTo(cluster, site);
     repeat(checkouts, this::checkout);
     repeat((double) events / EVENT_BATCH, this::track);
-    time.runFor(SETTLE_MILLIS);
+    time.runFor(machines == Machines.MEASURED ? SHEDDING_MILLIS : SETTLE_MILLIS);
   }
 
   /** Causes it, and lets a few seconds pass. Clients avoid a dead node. */
@@ -241,7 +242,9 @@ final class Peak {
   private Node anyNode() {
     List<Node> entrances = site.entrancesOf(cluster);
     Node node = entrances.get(random.nextInt(entrances.size()));
-    return node.up() && !stopping.contains(node) ? node : anyNode();
+    return node.up() && !stopping.contains(node) && !node.host().tier().shedsClients()
+        ? node
+        : anyNode();
   }
 
   private static String anyKey(RandomGenerator random) {

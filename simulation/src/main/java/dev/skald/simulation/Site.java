@@ -39,7 +39,7 @@ record Site(int hosts, int loops, int routers, int routerLoops, int roundTripMic
     while (!cluster.healthy()) {
       cluster.time().runFor(100);
     }
-    cluster.time().runFor(routers == 0 ? 0 : 300); // Hosts take up routers that are ready.
+    cluster.time().runFor(routers == 0 ? 0 : 2200); // Hosts settle on routers that are steady.
     return cluster;
   }
 

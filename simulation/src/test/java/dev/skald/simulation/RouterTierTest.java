@@ -3,6 +3,7 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.frame.Frames;
+import dev.skald.core.relay.RouterTier;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.json.Json;
@@ -16,6 +17,7 @@ import dev.skald.testkit.cluster.Timeline;
 import dev.skald.tidewell.Customer;
 import dev.skald.tidewell.Tidewell;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -118,6 +120,105 @@ class RouterTierTest {
     assertThat(chosenBy(HOST)).isEqualTo(ITS_SPARE);
     time.runFor(1500);
     assertThat(chosenBy(HOST)).isEqualTo(ITS_ROUTER);
+  }
+
+  @Test
+  void aSlowRouterShedsItsHostsAndClientsGraduallyAndTakesThemBack() {
+    RouterTier slow = cluster.node(ITS_ROUTER).host().tier();
+    stutter(ITS_ROUTER, 6000);
+    List<Long> counts = hostsOfItsRouterFor(6000);
+
+    assertThat(counts).startsWith(6L).endsWith(0L).isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(Set.copyOf(counts)).hasSizeGreaterThan(3);
+    assertThat(slow.shedsClients()).isTrue();
+    assertThat(slow.routerOf(HOST)).isEqualTo(ITS_SPARE);
+
+    assertThat(hostsOfItsRouterFor(36_000)).endsWith(6L).isSorted();
+    assertThat(slow.shedsClients()).isFalse();
+    assertThat(directLinks).isEmpty();
+  }
+
+  @Test
+  void routersThatAreAllSlowKeepTheirHosts() {
+    cluster.network().setRoundTripMicros(40_000);
+    assertThat(hostsOfItsRouterFor(6000)).containsOnly(6L);
+  }
+
+  @Test
+  void aHostLooksFurtherWhenItsSpareIsSlowToo() {
+    cluster = found(6);
+    time = cluster.time();
+    int first = chosenBy(HOST);
+    stutter(first, 12_000);
+    time.runUntil(() -> chosenBy(HOST) != first, 5000);
+    int spare = chosenBy(HOST);
+    stutter(spare, 7000);
+    time.runFor(6000);
+    assertThat(List.of(first, spare, chosenBy(HOST))).doesNotHaveDuplicates();
+  }
+
+  /** Has it stand still for two thirds of the time. */
+  private void stutter(int node, int millis) {
+    for (int at = 0; at < millis; at += 47) {
+      time.afterMillis(at, cluster.node(node)::pause);
+      time.afterMillis(at + 31, cluster.node(node)::resume);
+    }
+  }
+
+  private List<Long> hostsOfItsRouterFor(int millis) {
+    List<Long> counts = new ArrayList<>();
+    for (int at = 0; at < millis; at += 100) {
+      counts.add(IntStream.range(0, HOSTS).filter(host -> chosenBy(host) == ITS_ROUTER).count());
+      time.runFor(100);
+    }
+    return counts;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void everyNodeHearsOfANewLeaderWithoutAsking(boolean planned) {
+    int shard = cluster.topology().shardOf(readAt(HOST).hash()).id();
+    if (planned) {
+      cluster.node(HOST).host().retire();
+    } else {
+      cluster.node(HOST).losePower();
+    }
+    time.runUntil(
+        () -> cluster.node(10).host().leading() + cluster.node(11).host().leading() == 3, 3000);
+    time.runFor(30);
+
+    int leader = cluster.node(10).host().leaderOf(shard);
+    assertThat(leader).isIn(10, 11);
+    assertThat(cluster.nodes())
+        .allMatch(node -> !node.up() || node.host().leaderOf(shard) == leader);
+  }
+
+  @Test
+  void aBusyHostIsSentOneBundleForEachCommit() {
+    cluster.node(HOST).setCosts(Machines.MEASURED.costs);
+    String key = keyAt("customer", HOST);
+    Request call =
+        Request.call("customer", key, "track", Json.write(new Customer.Track(1, null)), "");
+    List<Long> waits = new ArrayList<>();
+    for (int at = 0; at < 2000; at++) {
+      long began = time.micros() + 1000L * at;
+      time.afterMillis(
+          at,
+          () ->
+              cluster
+                  .node(ITS_ROUTER)
+                  .submit(List.of(call), answers -> waits.add(time.micros() - began)));
+    }
+    time.runFor(1000);
+    waits.clear();
+    List<Network.Frame> bundles = new ArrayList<>();
+    cluster.network().watch(bundles::add);
+    time.runFor(1000);
+
+    assertThat(bundles.stream().filter(each -> each.from() == ITS_ROUTER && each.to() == HOST))
+        .hasSizeBetween(100, 126);
+    // Half of the 8 ms between bundles, two round trips and the work. A second wait would add 4 ms.
+    assertThat(waits.stream().mapToLong(wait -> wait).average().orElseThrow()).isLessThan(12_000);
   }
 
   @Test

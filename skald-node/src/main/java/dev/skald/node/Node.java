@@ -403,6 +403,7 @@ final class Node {
     metrics.gauge("skald.peer.connections", peers.connections()::sum);
     metrics.gauge("skald.router.chosen", () -> host.tier().chosen() + 1);
     metrics.gauge("skald.router.round.trip.micros", () -> host.tier().roundTripNanos() / 1000);
+    metrics.gauge("skald.router.shed.percent", () -> Math.round(100 * host.tier().shedShare()));
     metrics.counter("skald.router.changes", host.tier()::changes);
     metrics.counter("skald.peer.turned.away", peers.turnedAway()::sum);
   }

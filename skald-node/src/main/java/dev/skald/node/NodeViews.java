@@ -96,7 +96,7 @@ final class NodeViews implements Views {
   @Override
   public boolean behindRouters() {
     List<Integer> routers = clusterMap.routers();
-    return !routers.isEmpty() && !routers.contains(self);
+    return !routers.isEmpty() && (!routers.contains(self) || node.host.tier().shedsClients());
   }
 
   @Override
@@ -195,9 +195,10 @@ final class NodeViews implements Views {
     long digest = 0;
     for (ShardSpec shard : all) {
       digest = (digest + shard.id()) * DIGEST_FACTOR;
-      digest = (digest + node.host.leaderOf(shard.id())) * DIGEST_FACTOR;
+      int leader = node.host.leaderOf(shard.id());
+      digest = (digest + leader) * DIGEST_FACTOR;
+      digest = (digest + node.host.tier().routerOf(leader)) * DIGEST_FACTOR;
     }
-    digest = (digest + clusterMap.routers().hashCode()) * DIGEST_FACTOR;
     String version = Long.toHexString(digest);
     ObjectNode view = object().put("self", url(self)).put("version", version);
     if (version.equals(known)) {

@@ -1,6 +1,8 @@
 package dev.skald.core.context;
 
+import dev.skald.core.port.Beat;
 import dev.skald.core.port.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spaces one shard's commits while its host is short of CPU. Each costs writes, syncs and wake-ups
@@ -8,7 +10,7 @@ import dev.skald.core.port.Loop;
  *
  * <p>The space is a multiple of the time that a commit takes at best, so it lengthens a wait by a
  * bounded factor on any network and disk. A caller who is alone, and who would only wait for
- * itself, never waits.
+ * itself, never waits. Behind a router, the space is kept there: see {@link Beat}.
  */
 final class CommitSpacing {
   private static final double MOST_COMMIT_TIMES = 4;
@@ -25,16 +27,18 @@ final class CommitSpacing {
   private static final double LEAST_OVERLAP = 0.25;
 
   private final Loop loop;
+  private final @Nullable Beat beat;
 
   /** It falls quickly and rises slowly, so it leaves out most of the time spent in queues. */
   private long quickCommitNanos;
 
   private double overlap;
-  private long spaceNanos;
+  private long widthNanos;
   private boolean alarmSet;
 
   CommitSpacing(Loop loop) {
     this.loop = loop;
+    beat = loop.beat();
   }
 
   /** A commit took that long, and the next batch was or was not {@code awaited} by its end. */
@@ -43,13 +47,25 @@ final class CommitSpacing {
     quickCommitNanos += excess / (excess < 0 ? 4 : 32);
     overlap += ((awaited ? 1 : 0) - overlap) / 16;
     double times = MOST_COMMIT_TIMES * Math.min(1, loop.coreShortage() / FULL_SHORTAGE);
-    spaceNanos =
-        overlap < LEAST_OVERLAP ? 0 : Math.min(LONGEST_NANOS, (long) (times * quickCommitNanos));
+    widthNanos = Math.min(LONGEST_NANOS, (long) (times * quickCommitNanos));
+    if (beat != null) {
+      beat.want(widthNanos, loop.nanos());
+    }
+  }
+
+  private long spaceNanos(long ageNanos) {
+    long sinceBundle = beat == null ? Long.MAX_VALUE : beat.nanosSinceBundle(loop.nanos());
+    if (sinceBundle < ageNanos) {
+      return 0; // It has waited at the router.
+    } else if (sinceBundle < 2 * widthNanos) {
+      return widthNanos + widthNanos / 2; // The next bundle should end the wait.
+    }
+    return overlap < LEAST_OVERLAP ? 0 : widthNanos;
   }
 
   /** Whether a batch of that age must wait. If so, the loop has a round when the wait ends. */
   boolean holds(long ageNanos) {
-    long left = spaceNanos - ageNanos;
+    long left = spaceNanos(ageNanos) - ageNanos;
     if (left < LEAST_WAIT_NANOS) {
       return false;
     }

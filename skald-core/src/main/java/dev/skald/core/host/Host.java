@@ -97,7 +97,8 @@ public final class Host {
             () -> onEachLoop(worker -> worker.shards().followMap()));
     gate = new HistoryGate(node, clusterMap, storage, loops.getFirst());
     detector = new FailureDetector(node, clusterMap, env.leaders());
-    tier = new RouterTier(node, clusterMap, this::knowsNodes, this::hostLost);
+    tier = new RouterTier(node, clusterMap, env.leaders(), this::knowsNodes, this::hostLost);
+    env.leaders().tell(this::announceIfOwn);
     List<RoutedLoop> routedLoops = new ArrayList<>();
     for (int i = 0; i < loops.size(); i++) {
       paths.add(
@@ -221,6 +222,12 @@ public final class Host {
   private void hostLost(int node) {
     if (detector.connectionLost(node)) {
       onEachLoop(worker -> worker.requestsLost(node));
+    }
+  }
+
+  private void announceIfOwn(int shard, int leader) {
+    if (leader == env.node() && !env.clusterMap().routers().isEmpty()) {
+      workers.getFirst().execute(() -> tier.announce(shard));
     }
   }
 

@@ -96,6 +96,11 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** Null unless routers may bring this loop's work. */
+  default @Nullable Beat beat() {
+    return null;
+  }
+
   /** Starts a job on a thread of its own, which yields to the loops. */
   void runAside(SideJob job);
 

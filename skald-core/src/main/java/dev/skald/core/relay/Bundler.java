@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,9 @@ final class Bundler {
   private static final class Link {
     final int node;
     @Nullable Output bundle;
+    long beatNanos;
     boolean urgent;
+    boolean awaited;
     boolean listed;
     long writtenAt;
 
@@ -48,11 +51,15 @@ final class Bundler {
   }
 
   private final Loop loop;
+  private final IntToLongFunction beats;
   private final Map<Integer, Link> links = new HashMap<>();
   private final List<Link> waiting = new ArrayList<>();
   private long alarmAt = NO_ALARM;
+  private long spacing = SPACING_NANOS;
 
-  Bundler(Loop loop) {
+  /** {@code beats} gives the least time that each neighbour wants between its bundles. */
+  Bundler(Loop loop, IntToLongFunction beats) {
+    this.beats = beats;
     this.loop = loop;
   }
 
@@ -71,6 +78,7 @@ final class Bundler {
     }
     entry.writeTo(link.bundle, moreFlags);
     link.urgent |= entry.has(Entry.URGENT);
+    link.awaited |= !entry.has(Entry.PATIENT);
     if (link.bundle.size() >= WriteBatcher.FULL_BYTES) {
       write(link);
     } else if (!link.listed) {
@@ -87,12 +95,17 @@ final class Bundler {
     long now = loop.nanos();
     long least =
         Math.clamp(roundTripNanos / WRITES_A_ROUND_TRIP, SPACING_NANOS, LONGEST_SPACING_NANOS);
-    long spacing = Math.max(least, waiting.size() * NANOS_A_WRITE);
+    // This settles, over a few rounds, at the spacing at which the links use up the budget.
+    long budgeted = 0;
+    for (Link link : waiting) {
+      budgeted += NANOS_A_WRITE * spacing / Math.max(spacing, link.beatNanos);
+    }
+    spacing = Math.max(least, budgeted);
     long soonest = NO_ALARM;
     for (Link link : waiting) {
-      long due = link.writtenAt + (link.urgent ? URGENT_SPACING_NANOS : spacing);
+      long due = link.writtenAt + spacingOf(link);
       if (link.bundle != null && due > now) {
-        soonest = Math.min(soonest, due);
+        soonest = link.awaited ? Math.min(soonest, due) : soonest; // A tick begins a round too.
       } else {
         write(link);
         link.listed = false;
@@ -102,6 +115,12 @@ final class Bundler {
     if (soonest != NO_ALARM) {
       wakeAfter(Math.ceilDiv(soonest - now, 1_000_000), now);
     }
+  }
+
+  private long spacingOf(Link link) {
+    return link.urgent
+        ? URGENT_SPACING_NANOS
+        : Math.max(spacing, link.awaited ? link.beatNanos : LONGEST_SPACING_NANOS);
   }
 
   private void wakeAfter(long millis, long now) {
@@ -117,7 +136,8 @@ final class Bundler {
       link.writtenAt = loop.nanos();
       loop.send(link.node, link.bundle.finish());
       link.bundle = null;
-      link.urgent = false;
+      link.urgent = link.awaited = false;
+      link.beatNanos = Math.min(beats.applyAsLong(link.node), LONGEST_SPACING_NANOS);
     }
   }
 }

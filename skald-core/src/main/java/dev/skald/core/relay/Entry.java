@@ -17,6 +17,9 @@ record Entry(int origin, int destination, int flags, byte[] array, int offset, i
 
   static final int BEACON = 4;
 
+  /** It can wait some milliseconds for a write that is made anyway. */
+  static final int PATIENT = 8;
+
   static Entry of(int origin, int destination, int flags, byte[] body) {
     return new Entry(origin, destination, flags, body, 0, body.length);
   }

@@ -21,30 +21,44 @@ final class Forwarder {
   /** This round's entries for other loops, by loop. */
   private final @Nullable Output[] forLoops;
 
+  /** Whether the bundle in hand has had a frame for this node. */
+  private boolean fed;
+
   Forwarder(Loop loop, int index, int loops, int self, RouterTier tier) {
     this.loop = loop;
     this.index = index;
     this.self = self;
     this.tier = tier;
-    bundler = new Bundler(loop);
+    bundler = new Bundler(loop, tier::beatOf);
     forLoops = new Output[loops];
     if (index == 0) {
       tier.sendBeaconsBy(this::sendBeacon);
     }
   }
 
-  void send(int node, byte[] frame, boolean urgent) {
-    route(Entry.of(self, node, urgent ? Entry.URGENT : 0, frame));
+  void send(int node, byte[] frame, WriteBatcher.Priority priority) {
+    int flags =
+        switch (priority) {
+          case PATIENT -> Entry.PATIENT;
+          case IN_TURN -> 0;
+          case URGENT -> Entry.URGENT;
+        };
+    route(Entry.of(self, node, flags, frame));
   }
 
   private void sendBeacon(int node, Beacon beacon) {
-    route(Entry.of(self, node, Entry.BEACON | Entry.LAST_HOP, beacon.toBytes()));
+    int patience = beacon instanceof Beacon.Ask && !tier.forwarding() ? Entry.PATIENT : 0;
+    route(Entry.of(self, node, Entry.BEACON | Entry.LAST_HOP | patience, beacon.toBytes()));
   }
 
   /** Takes the rest of a bundle. */
   void receive(Input bundle) {
+    fed = false;
     while (bundle.remaining() > 0) {
       route(Entry.read(bundle));
+    }
+    if (fed && !tier.forwarding()) {
+      tier.beat().bundled(loop.nanos());
     }
   }
 
@@ -52,6 +66,7 @@ final class Forwarder {
     if (entry.destination() != self) {
       passOn(entry);
     } else if (!entry.has(Entry.BEACON)) {
+      fed = true;
       loop.deliver(entry.origin(), entry.body());
     } else if (index == 0) {
       tier.receive(entry.origin(), Beacon.read(new Input(entry.body())), loop.nanos());
@@ -96,6 +111,6 @@ final class Forwarder {
         loop.send(self, bundle.finish());
       }
     }
-    bundler.flush(tier.roundTripNanos());
+    bundler.flush(tier.delayNanos());
   }
 }

@@ -1,6 +1,7 @@
 package dev.skald.core.relay;
 
 import dev.skald.core.frame.Frames;
+import dev.skald.core.port.Beat;
 import dev.skald.core.port.Loop;
 import dev.skald.core.relay.WriteBatcher.Priority;
 import dev.skald.core.routing.Leaders;
@@ -100,7 +101,7 @@ public final class FramePaths {
   /** Sends a frame that need not be one of the core's, with no stamp and through no relay. */
   public void sendAsItIs(int node, byte[] frame) {
     if (node != self && tier.carries(node) && frame.length <= Relayed.LARGEST_FRAME) {
-      forwarder.send(node, frame, false);
+      forwarder.send(node, frame, Priority.IN_TURN);
     } else {
       loop.send(node, frame);
     }
@@ -124,7 +125,7 @@ public final class FramePaths {
     if (replicatedAt.containsKey(node)) {
       loop.send(node, owner.stamped(frame));
     } else if (tier.carries(node)) {
-      forwarder.send(node, owner.stamped(frame), priority == Priority.URGENT);
+      forwarder.send(node, owner.stamped(frame), priority);
     } else if (writerFor(node) == index) {
       batcher.add(node, frame, priority);
     } else {
@@ -135,6 +136,10 @@ public final class FramePaths {
   /** It is the same number at both ends, where the frames arrive. */
   private int writerFor(int node) {
     return Math.floorMod(self + node, forLoops.size());
+  }
+
+  Beat beat() {
+    return tier.beat();
   }
 
   /** Ends a round of the loop. */
@@ -237,6 +242,6 @@ public final class FramePaths {
   }
 
   private void probeBy(int relay, int node, Probe probe, long number) {
-    sendBy(relay, node, probe.toFrame(writerFor(node), number), Priority.IN_TURN);
+    sendBy(relay, node, probe.toFrame(writerFor(node), number), Priority.PATIENT);
   }
 }

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HostRouting extends Routing {
   private static final int ANSWERING_WANTED = 2;
+
+  /** It looks no further down its choices than this merely for a quicker router. */
+  private static final int WIDEST_FOR_SPEED = 4;
+
   private static final int MOST_NODES_DIRECT = 64;
   private static final int FIRST_WIDEN_TICKS = 300 / Leaders.TICK_MILLIS;
   private static final int LONGEST_WIDEN_TICKS = 5000 / Leaders.TICK_MILLIS;
@@ -110,7 +114,8 @@ final class HostRouting extends Routing {
         width = place + 1;
       }
     }
-    if (answering >= ANSWERING_WANTED || width >= routers.size()) {
+    boolean shed = chosen != null && chosen.standing() == Standing.SLOW && width < WIDEST_FOR_SPEED;
+    if ((answering >= ANSWERING_WANTED && !shed) || width >= routers.size()) {
       widenedAt = now;
       widenTicks = FIRST_WIDEN_TICKS;
     } else if (now - widenedAt >= widenTicks
@@ -132,6 +137,18 @@ final class HostRouting extends Routing {
   @Override
   long roundTripNanos() {
     return chosen == null ? 0 : chosen.roundTripNanos();
+  }
+
+  @Override
+  long delayNanos() {
+    return chosen == null ? 0 : chosen.delayNanos();
+  }
+
+  @Override
+  void spread(Beacon.News news) {
+    if (chosen != null) {
+      beacons.send(chosen.node, news);
+    }
   }
 
   @Override

@@ -6,5 +6,7 @@ enum Offer {
   /** It forwards, but its code is cold or its links are not all open, so others are better. */
   STARTING,
   /** It is stopping or draining, or may not know every node's address. */
-  CLOSED
+  CLOSED,
+  /** It is slower than the other routers, and this host is one that it would shed. */
+  SLOW
 }

@@ -2,6 +2,7 @@ package dev.skald.core.relay;
 
 import dev.skald.api.Http;
 import dev.skald.api.Service;
+import dev.skald.core.port.Beat;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.SideJob;
 import java.util.concurrent.Callable;
@@ -101,6 +102,11 @@ public record RoutedLoop(Loop loop, FramePaths paths) implements Loop {
   @Override
   public double coreShortage() {
     return loop.coreShortage();
+  }
+
+  @Override
+  public Beat beat() {
+    return paths.beat();
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.skald.core.routing.Leaders;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,11 @@ final class RouterRouting extends Routing {
   /** The hosts that have chosen this router, and when each last said so. */
   private final Map<Integer, Long> hosts = new TreeMap<>();
 
+  /** See {@link RouterTier#beatOf}. */
+  private final Map<Integer, Long> beats;
+
+  private final Shedding shedding;
+  private long delayNanos;
   private @Nullable Routes routes;
   private int knownNodes;
   private boolean changed;
@@ -32,8 +38,10 @@ final class RouterRouting extends Routing {
   /** The last tick at which it was open, or had a host. */
   private long usedAt = -RouterWatch.SILENT_TICKS;
 
-  RouterRouting(int self, ClusterMap clusterMap, Beacon.Sender beacons) {
+  RouterRouting(int self, ClusterMap clusterMap, Beacon.Sender beacons, Map<Integer, Long> beats) {
     super(self, beacons);
+    this.beats = beats;
+    shedding = new Shedding(self);
     this.clusterMap = clusterMap;
   }
 
@@ -54,6 +62,14 @@ final class RouterRouting extends Routing {
 
   private boolean isJoining(NodeSpec node) {
     return node.router() && node.state() == NodeSpec.State.JOINING;
+  }
+
+  /** Compares this router with the others, and gives the outcome. */
+  Shedding compare(long nanos) {
+    // Its own questions miss its stalls, since it asks only while it runs.
+    delayNanos = median(RouterWatch::reverseTripNanos);
+    shedding.tick(delayNanos, median(RouterWatch::delayNanos), nanos);
+    return shedding;
   }
 
   boolean linked() {
@@ -143,22 +159,31 @@ final class RouterRouting extends Routing {
       return watch.standing();
     }
     return switch (offer) {
-      case READY -> Standing.STEADY;
+      case READY, SLOW -> Standing.STEADY;
       case STARTING -> Standing.STARTING;
       case CLOSED -> Standing.GONE;
     };
   }
 
-  /** The median, so that one slow router changes nothing for the others. */
-  @Override
-  long roundTripNanos() {
-    long[] trips =
+  /** Over the routers that serve, so that one slow router changes nothing for the others. */
+  private long median(ToLongFunction<RouterWatch> measure) {
+    long[] all =
         watches.values().stream()
             .filter(watch -> watch.standing().atLeast(Standing.LATE))
-            .mapToLong(RouterWatch::roundTripNanos)
+            .mapToLong(measure)
             .sorted()
             .toArray();
-    return trips.length == 0 ? 0 : trips[(trips.length - 1) / 2];
+    return all.length == 0 ? 0 : all[(all.length - 1) / 2];
+  }
+
+  @Override
+  long roundTripNanos() {
+    return median(RouterWatch::roundTripNanos);
+  }
+
+  @Override
+  long delayNanos() {
+    return delayNanos;
   }
 
   @Override
@@ -171,14 +196,22 @@ final class RouterRouting extends Routing {
     switch (beacon) {
       case Beacon.Ask ask -> {
         changed |= ask.chosen() ? hosts.put(node, now) == null : hosts.remove(node) != null;
-        List<Integer> told = clusterMap.isRouter(node) ? List.copyOf(hosts.keySet()) : List.of();
-        beacons.send(node, new Beacon.Answer(ask.tick(), offer, told));
+        RouterWatch watch = watches.get(node);
+        if (watch != null) {
+          watch.asked(ask);
+        }
+        beats.put(node, ask.beatNanos());
+        boolean router = clusterMap.isRouter(node);
+        Offer made = offer == Offer.READY && !router && shedding.sheds(node) ? Offer.SLOW : offer;
+        List<Integer> told = router ? List.copyOf(hosts.keySet()) : List.of();
+        beacons.send(node, new Beacon.Answer(ask.tick(), made, delayNanos, told));
       }
       case Beacon.Answer answer -> {
         RouterWatch watch = watches.get(node);
         changed |= watch != null && watch.answered(answer, now, nanos);
       }
-      case Beacon.Lost lost -> tellHosts(lost);
+      case Beacon.News news when clusterMap.isRouter(node) -> tellHosts(news);
+      case Beacon.News news -> spread(news);
     }
   }
 
@@ -188,13 +221,17 @@ final class RouterRouting extends Routing {
     super.connectionLost(node);
     if (hosts.remove(node) != null) {
       changed = true;
-      Beacon.Lost lost = new Beacon.Lost(node);
-      watches.keySet().forEach(router -> beacons.send(router, lost));
-      tellHosts(lost);
+      spread(new Beacon.Lost(node));
     }
   }
 
-  private void tellHosts(Beacon.Lost lost) {
-    hosts.keySet().forEach(host -> beacons.send(host, lost));
+  @Override
+  void spread(Beacon.News news) {
+    watches.keySet().forEach(router -> beacons.send(router, news));
+    tellHosts(news);
+  }
+
+  private void tellHosts(Beacon.News news) {
+    hosts.keySet().forEach(host -> beacons.send(host, news));
   }
 }

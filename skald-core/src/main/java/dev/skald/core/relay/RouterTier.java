@@ -2,7 +2,11 @@ package dev.skald.core.relay;
 
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.Topology;
+import dev.skald.core.port.Beat;
+import dev.skald.core.routing.Leaders;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -21,15 +25,21 @@ public final class RouterTier {
   private final int self;
   private final ClusterMap clusterMap;
   private final BooleanSupplier knowsNodes;
+  private final Leaders leaders;
   private final IntConsumer onHostLost;
   private Beacon.Sender beacons = (node, beacon) -> {};
   private Routing routing;
   private long ticks;
 
   private final AtomicLong changes = new AtomicLong();
+  private final Map<Integer, Long> beats = new ConcurrentHashMap<>();
+  private final Beat beat = new Beat();
   private volatile Routes routes;
   private volatile Partners partners;
   private volatile long roundTripNanos;
+  private volatile long delayNanos;
+  private volatile double shedShare;
+  private volatile boolean shedsClients;
   private volatile boolean forwarding;
   private volatile boolean linked;
   private volatile boolean unused = true;
@@ -41,7 +51,12 @@ public final class RouterTier {
    * @param onHostLost takes each host whose connection to its router has broken
    */
   public RouterTier(
-      int self, ClusterMap clusterMap, BooleanSupplier knowsNodes, IntConsumer onHostLost) {
+      int self,
+      ClusterMap clusterMap,
+      Leaders leaders,
+      BooleanSupplier knowsNodes,
+      IntConsumer onHostLost) {
+    this.leaders = leaders;
     this.self = self;
     this.clusterMap = clusterMap;
     this.knowsNodes = knowsNodes;
@@ -87,10 +102,39 @@ public final class RouterTier {
     return unused;
   }
 
-  /** The router that {@code host} prefers, or -1 if there is none. Any thread may ask. */
+  /** The router that {@code host} is thought to use, or -1 if there is none. Any thread may ask. */
   public int routerOf(int host) {
-    Routers routers = routes.routers();
-    return routers.size() == 0 ? -1 : routers.choiceOf(host, 0);
+    Routes now = routes;
+    if (now.routers().size() == 0) {
+      return -1;
+    }
+    int next = now.nextHop(host);
+    return !forwarding ? now.routers().choiceOf(host, 0) : next == host ? self : next;
+  }
+
+  /** The share of its hosts that this router sheds for being slow. Any thread may ask. */
+  public double shedShare() {
+    return shedShare;
+  }
+
+  /** Whether clients would do better at another router. Any thread may ask. */
+  public boolean shedsClients() {
+    return shedsClients;
+  }
+
+  /** This host's. Any thread may ask. */
+  Beat beat() {
+    return beat;
+  }
+
+  /** How far apart a neighbour of this router wants its bundles, or 0. Any thread may ask. */
+  long beatOf(int node) {
+    return beats.getOrDefault(node, 0L);
+  }
+
+  /** See {@link Routing#delayNanos}. Any thread may ask. */
+  long delayNanos() {
+    return delayNanos;
   }
 
   /** The router through which this host sends just now, or -1. Any thread may ask. */
@@ -124,8 +168,12 @@ public final class RouterTier {
           !open ? Offer.CLOSED : cold ? Offer.STARTING : Offer.READY, routes.routers(), ticks);
       linked = router.linked();
       unused = router.unused(ticks);
+      Shedding shedding = router.compare(nanos);
+      shedShare = shedding.share();
+      shedsClients = shedding.shedsClients();
     }
-    routing.askRouters(ticks, nanos);
+    routing.askRouters(ticks, nanos, beat.wantedNanos(nanos));
+    delayNanos = routing.delayNanos();
     roundTripNanos = routing.roundTripNanos();
   }
 
@@ -139,7 +187,7 @@ public final class RouterTier {
 
   private Routes review() {
     if (!forwarding && clusterMap.isRouter(self)) {
-      routing = new RouterRouting(self, clusterMap, this::send);
+      routing = new RouterRouting(self, clusterMap, this::send, beats);
       forwarding = true;
     }
     Routers routers = new Routers(clusterMap.routers());
@@ -159,7 +207,17 @@ public final class RouterTier {
     routing.receive(node, beacon, ticks, nanos);
     if (beacon instanceof Beacon.Lost lost && lost.host() != self) {
       onHostLost.accept(lost.host());
+    } else if (beacon instanceof Beacon.Leads leads) {
+      leaders.announced(leads.shard(), leads.host());
     }
+  }
+
+  /**
+   * Tells every node that this one now leads the shard. Each would otherwise find that out for
+   * itself, by a redirect or by a silence.
+   */
+  public void announce(int shard) {
+    routing.spread(new Beacon.Leads(self, shard));
   }
 
   /** The connection to {@code node} broke or was refused. */

@@ -16,6 +16,8 @@ final class RouterWatch {
     STARTING,
     /** It answers, but slowly. */
     LATE,
+    /** It answers in time, but asks this host to find a quicker router. */
+    SLOW,
     /** It answers promptly again, though it did not a moment ago. */
     RECOVERING,
     STEADY;
@@ -51,6 +53,8 @@ final class RouterWatch {
   private long roundTripNanos;
 
   private Offer offer = Offer.READY;
+  private long reverseTripNanos;
+  private long delayNanos;
   private List<Integer> hosts = List.of();
   private Standing standing = Standing.SILENT;
 
@@ -79,6 +83,20 @@ final class RouterWatch {
     return roundTripNanos;
   }
 
+  /** How long this node takes to answer that router, as that last said. */
+  long reverseTripNanos() {
+    return reverseTripNanos;
+  }
+
+  void asked(Beacon.Ask ask) {
+    reverseTripNanos = ask.tripNanos();
+  }
+
+  /** As in its last {@link Beacon.Answer}. */
+  long delayNanos() {
+    return delayNanos;
+  }
+
   boolean takeTurnToAsk(long now, long nanos) {
     boolean due = now >= nextAsk;
     if (due && timedAsk <= answeredAsk) {
@@ -99,14 +117,23 @@ final class RouterWatch {
       return false; // It has been overtaken, or is for an earlier run of this node.
     }
     if (answer.tick() == timedAsk && answeredAsk < timedAsk) {
-      roundTripNanos += (Math.min(nanos - timedAtNanos, LONGEST_TRIP_NANOS) - roundTripNanos) / 8;
+      time(Math.min(nanos - timedAtNanos, LONGEST_TRIP_NANOS));
     }
     answeredAsk = answer.tick();
     heardAt = now;
     offer = answer.offer();
+    delayNanos = answer.delayNanos();
     boolean changed = !hosts.equals(answer.hosts());
     hosts = answer.hosts();
     return changed;
+  }
+
+  /** One stall moves the mean only a little, and slowness that lasts moves it all the way. */
+  private void time(long trip) {
+    roundTripNanos =
+        roundTripNanos == 0
+            ? trip
+            : roundTripNanos + (Math.min(trip, 5 * roundTripNanos) - roundTripNanos) / 8;
   }
 
   void connectionLost() {
@@ -124,6 +151,8 @@ final class RouterWatch {
       standing = Standing.STARTING;
     } else if (now - answeredAsk > LATE_TICKS) {
       standing = Standing.LATE;
+    } else if (offer == Offer.SLOW) {
+      standing = Standing.SLOW;
     } else {
       standing = now - failedAt > RECOVERY_TICKS ? Standing.STEADY : Standing.RECOVERING;
     }

@@ -25,6 +25,12 @@ abstract sealed class Routing permits HostRouting, RouterRouting {
   /** How long a question to a router takes, all waits included, or 0. */
   abstract long roundTripNanos();
 
+  /** The round trip between routers, as far as it concerns this node's links, or 0. */
+  abstract long delayNanos();
+
+  /** Sends it on its way to every node, if there is a router to take it. */
+  abstract void spread(Beacon.News news);
+
   /** The connection to {@code node} broke or was refused. */
   void connectionLost(int node) {
     RouterWatch watch = watches.get(node);
@@ -33,10 +39,12 @@ abstract sealed class Routing permits HostRouting, RouterRouting {
     }
   }
 
-  final void askRouters(long now, long nanos) {
+  final void askRouters(long now, long nanos, long beatNanos) {
     for (RouterWatch watch : watches.values()) {
       if (watch.takeTurnToAsk(now, nanos)) {
-        beacons.send(watch.node, new Beacon.Ask(now, hasChosen(watch.node)));
+        beacons.send(
+            watch.node,
+            new Beacon.Ask(now, hasChosen(watch.node), beatNanos, watch.roundTripNanos()));
       }
     }
   }

@@ -31,6 +31,8 @@ final class WriteBatcher {
    * frame overtakes another for the same peer.
    */
   enum Priority {
+    /** As {@link #IN_TURN}, but it starts no write to a router that has just had one. */
+    PATIENT,
     IN_TURN,
     URGENT
   }

@@ -1,6 +1,7 @@
 package dev.skald.core.routing;
 
 import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,10 +23,16 @@ public final class Leaders {
     OWN_REPLICA
   }
 
+  /** Hears what this node's own replicas learn, on their loops. */
+  public interface Observer {
+    void leads(int shard, int node);
+  }
+
   private record Belief(int node, Source source) {}
 
   private final ClusterMap clusterMap;
   private final Liveness liveness = new Liveness();
+  private Observer observer = (shard, node) -> {};
 
   /** By shard id. A shard with no entry is thought to have its preferred leader. */
   private final Map<Integer, Belief> beliefs = new ConcurrentHashMap<>();
@@ -52,6 +59,20 @@ public final class Leaders {
         leader == NOBODY
             ? new Belief(of(shard), Source.HEARSAY)
             : new Belief(leader, Source.OWN_REPLICA));
+    observer.leads(shard, leader);
+  }
+
+  /** Call it before the node starts. */
+  public synchronized void tell(Observer observer) {
+    this.observer = observer;
+  }
+
+  /** {@code node} has said that it has begun to lead. */
+  public synchronized void announced(int shard, int node) {
+    boolean known = shard < Topology.HASHES && clusterMap.topology().shardOf(shard).id() == shard;
+    if (known && members(shard).contains(node) && mayDoubt(shard, of(shard))) {
+      beliefs.put(shard, new Belief(node, Source.HEARSAY));
+    }
   }
 
   /** {@code node} is silent, so try the next replica. It will say if the leader is unchanged. */

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class BundlerTest {
   private final LoneShard loop = new LoneShard(Topology.even(1, 1).shards().getFirst());
-  private final Bundler bundler = new Bundler(loop);
+  private final Bundler bundler = new Bundler(loop, node -> 0);
   private long roundTripNanos;
 
   @Test
