@@ -127,7 +127,7 @@ The waits are those of the periods from 170 to 380 s, which include the first th
 **Prefixes take off 50 ms at the median and 90 in the tail, and the Java client only 10.** We had expected more of the client. The first two minutes were a half slower than these, as the hosts compiled.
 One period had a p99 of 1.9 s for every client's checkouts, but not for events. We suspect the provider's machine, which we did not sample.
 
-| fault | checkouts' p99, with prefixes | batches of 100 events |
+| fault | checkouts' p99, with prefixes | batches of 200 events |
 | --- | --- | --- |
 | A router is killed | 307, 297, then 255 ms | no change |
 | A host is killed | 254, then 246 ms | no change |
