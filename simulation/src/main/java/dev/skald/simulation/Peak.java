@@ -2,7 +2,6 @@ package dev.skald.simulation;
 
 import dev.skald.api.App;
 import dev.skald.api.Http;
-import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.json.Json;
@@ -108,12 +107,7 @@ final class Peak {
       case ROUTER_DIES -> site.routersOf(cluster).getFirst().losePower();
       case ROUTER_SLOWS -> site.routersOf(cluster).getLast().setCosts(costs.times(3));
       case ROLL -> roll(0);
-      case TRIO_SLOWS ->
-          cluster
-              .topology()
-              .shardOf(Topology.HASHES / 3)
-              .nodes()
-              .forEach(node -> cluster.node(node).setCosts(costs.times(3)));
+      case TRIO_SLOWS -> Site.someTrio(cluster).forEach(node -> node.setCosts(costs.times(3)));
     }
     time.runFor(RECOVERY_MILLIS);
   }

@@ -1,7 +1,9 @@
 package dev.skald.simulation;
 
 import dev.skald.api.App;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.log.LogLimits;
+import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -28,7 +30,8 @@ record Site(int hosts, int loops, int routers, int routerLoops, int roundTripMic
   /** Gives a healthy cluster, whose links keep their order and whose work takes no time yet. */
   Cluster found(App app) {
     Layout layout = new Layout(hosts, loops, loops * hosts, SETTINGS).withRouters(routers);
-    Cluster cluster = new Cluster(app, layout.with(LOG), 1, null);
+    Growth growth = new Growth(loops, Growth.DEFAULT_REBUILD_AFTER);
+    Cluster cluster = new Cluster(app, layout.with(LOG).with(growth, 0), 1, null);
     cluster.network().setRoundTripMicros(roundTripMicros);
     cluster.network().keepOrder();
     for (Node router : routersOf(cluster)) {
@@ -50,5 +53,12 @@ record Site(int hosts, int loops, int routers, int routerLoops, int roundTripMic
   /** The nodes that take the clients. */
   List<Node> entrancesOf(Cluster cluster) {
     return routers == 0 ? cluster.nodes() : routersOf(cluster);
+  }
+
+  /** Three hosts that replicate together. */
+  static List<Node> someTrio(Cluster cluster) {
+    return cluster.topology().shardOf(Topology.HASHES / 3).nodes().stream()
+        .map(cluster::node)
+        .toList();
   }
 }

@@ -284,7 +284,7 @@ public final class Node {
     clockError = millis;
   }
 
-  Costs costs() {
+  public Costs costs() {
     return costs;
   }
 
