@@ -103,6 +103,11 @@ final class FlatOut {
   private long ids;
 
   FlatOut(Site site, int underWayEach) {
+    this(site, underWayEach, 1);
+  }
+
+  /** Hosts' turns cost {@code dearness} times the usual, so that minutes can be simulated. */
+  FlatOut(Site site, int underWayEach, double dearness) {
     this.site = site;
     cluster = site.found(Tidewell.app(Provider.ADDRESS));
     time = cluster.time();
@@ -113,12 +118,23 @@ final class FlatOut {
         .serve(
             Provider.ADDRESS.getHost(),
             charge -> CompletableFuture.completedFuture(Peak.verdictOn(charge)));
-    cluster.nodes().forEach(node -> node.setCosts(COSTS));
+    Costs dear =
+        new Costs(
+            COSTS.turn() * dearness,
+            COSTS.request() * dearness,
+            COSTS.write(),
+            COSTS.kilobyte() * dearness);
+    cluster.nodes().forEach(node -> node.setCosts(node.index() < site.hosts() ? dear : COSTS));
     List<Node> entrances = site.entrancesOf(cluster);
     for (int i = 0; i < site.hosts() * underWayEach; i++) {
       Node node = entrances.get(i % entrances.size());
       time.afterMicros(random.nextInt(RAMP_MICROS), () -> checkout(node));
     }
+  }
+
+  /** Makes three hosts that replicate together three times slower. */
+  void slowATrio() {
+    Site.someTrio(cluster).forEach(node -> node.setCosts(node.costs().times(3)));
   }
 
   /** Lets the load run for that long. */
@@ -132,16 +148,21 @@ final class FlatOut {
   }
 
   private void checkout(Node node) {
+    send(Request.start("checkout", "o" + ids++, Json.write(Peak.anyCart(random)), 30_000), node);
+  }
+
+  /** A new id would mostly go to another shard, so a refused start is repeated as it was. */
+  private void send(Request start, Node node) {
     long began = time.micros();
     node.submit(
-        List.of(Request.start("checkout", "o" + ids++, Json.write(Peak.anyCart(random)), 30_000)),
+        List.of(start),
         answers -> {
           if (answers.getFirst().code() == ResultCode.OK) {
             sample.waitsMicros.add(time.micros() - began);
             checkout(node);
           } else if (node.up()) {
             sample.failed++;
-            time.afterMillis(RETRY_MILLIS, () -> checkout(node));
+            time.afterMillis(RETRY_MILLIS, () -> send(start, node));
           }
         });
   }

@@ -52,7 +52,8 @@ record Recipe(
     Set<Fault> faults = EnumSet.noneOf(Fault.class);
     double share = random.nextDouble(0.15, 0.8);
     for (Fault fault : Fault.values()) {
-      if (fault.concernsRouters() ? routers >= 0 : random.nextDouble() < share) {
+      if (fault != Fault.SLOW_TRIO
+          && (fault.concernsRouters() ? routers >= 0 : random.nextDouble() < share)) {
         faults.add(fault);
       }
     }
@@ -73,8 +74,15 @@ record Recipe(
     if (random.nextInt(4) == 0) {
       faults.add(Fault.SPLIT);
     }
+    // At most half of the nodes may rest.
+    if (reshaping && nodes >= 6) {
+      faults.add(Fault.SLOW_TRIO);
+    }
     Growth growth =
-        new Growth(reshaping ? random.nextInt(3) : 0, Duration.ofSeconds(reshaping ? 4 : 300));
+        new Growth(
+            reshaping ? random.nextInt(3) : 0,
+            Duration.ofSeconds(reshaping ? 4 : 300),
+            Duration.ofSeconds(4));
     int scale = random.nextInt(100) == 0 ? 5 : 1;
     return new Recipe(
         new Layout(nodes, random.nextInt(1, 4), shards, settings, random.nextInt(3) == 0)

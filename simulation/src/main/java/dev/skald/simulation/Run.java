@@ -79,6 +79,9 @@ final class Run {
   /** Four seeds in this many keep a continuous archive, and restore each of its seconds. */
   private static final int ARCHIVE_EVERY = 11;
 
+  /** About how long a slow trio comes before the other faults. */
+  private static final long SLOW_TRIO_MILLIS = 8000;
+
   /** What a seed came to. The hash is of its whole trace. */
   record Verdict(long seed, @Nullable Violation violation, long hash, Map<Fault, Integer> faults) {}
 
@@ -125,7 +128,8 @@ final class Run {
       roll.begin(recipe.millis(), !recipe.faults().contains(Fault.MOVE));
     }
     if (builds != null) {
-      builds.begin(recipe.millis());
+      builds.begin(
+          recipe.millis() + (recipe.faults().contains(Fault.SLOW_TRIO) ? SLOW_TRIO_MILLIS : 0));
     }
     time = world.time();
     random = world.cluster().newRandom();
@@ -194,6 +198,7 @@ final class Run {
     }
     upsetProvider();
     nemesis.setOmen(() -> burst(loads, 0, random.nextInt(6)));
+    nemesis.slowATrio();
     nemesis.start();
     if (recipe.faults().contains(Fault.RESIZE)) {
       new Reshaper(world.cluster()).keep(5);

@@ -105,6 +105,18 @@ public final class Simulate implements Callable<Integer> {
   int underWay = 500;
 
   @Option(
+      names = "--slow-trio",
+      paramLabel = "SECONDS",
+      description = "With --flat-out, goes on for so long with one trio three times slower.")
+  int slowTrioSeconds;
+
+  @Option(
+      names = "--dearness",
+      paramLabel = "TIMES",
+      description = "With --flat-out, makes turns so much dearer, and the simulation quicker.")
+  int dearness = 1;
+
+  @Option(
       names = "--millis",
       paramLabel = "N",
       description =
@@ -260,17 +272,30 @@ public final class Simulate implements Callable<Integer> {
   }
 
   private int measureFlatOut() {
-    if (flatOut.stream().anyMatch(size -> size < 3) || loops < 1 || underWay < 1 || millis < 1) {
-      System.err.println("--flat-out needs at least 3 nodes, a loop, a checkout and a millisecond");
+    if (flatOut.stream().anyMatch(size -> size < 3)
+        || loops < 1
+        || underWay < 1
+        || millis < 1
+        || dearness < 1) {
+      System.err.println(
+          "--flat-out needs at least 3 nodes, a loop, a checkout, a millisecond and a dearness of 1");
       return CommandLine.ExitCode.USAGE;
     }
     System.out.println(FlatOut.HEADING);
     for (int size : flatOut) {
       FlatOut load =
           new FlatOut(
-              new Site(size, loops, routers, routerLoops, FlatOut.ROUND_TRIP_MICROS), underWay);
+              new Site(size, loops, routers, routerLoops, FlatOut.ROUND_TRIP_MICROS),
+              underWay,
+              dearness);
       load.measure(millis);
       System.out.println(load.measure(millis).line());
+      if (slowTrioSeconds > 0) {
+        load.slowATrio();
+      }
+      for (long passed = 0; passed < 1000L * slowTrioSeconds; passed += millis) {
+        System.out.println(load.measure(millis).line());
+      }
     }
     return 0;
   }

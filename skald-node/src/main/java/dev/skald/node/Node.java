@@ -386,6 +386,7 @@ final class Node {
         "skald.router", () -> host.clusterMap().routers().contains(config.node()) ? 1 : 0);
     metrics.gauge("skald.healthy", () -> healthy() ? 1 : 0);
     metrics.gauge("skald.slow", () -> host.health().slow() ? 1 : 0);
+    metrics.gauge("skald.resting", () -> host.resting() ? 1 : 0);
     metrics.gauge("skald.loop.busy.percent", () -> Math.round(100 * host.load().now().busy()));
     metrics.gauge(
         "skald.loop.queueing.percent", () -> Math.round(100 * host.load().now().queueing()));

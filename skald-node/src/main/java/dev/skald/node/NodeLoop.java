@@ -152,6 +152,12 @@ final class NodeLoop implements Loop {
     return process.shortage();
   }
 
+  /** The JVM optimizes a method after 5,000 to 15,000 calls. */
+  @Override
+  public long turnsToWarmUp() {
+    return 10_000;
+  }
+
   @Override
   public void runAside(SideJob job) {
     reactor.runAside(job, requireNonNull(worker)::liftQuarantine);

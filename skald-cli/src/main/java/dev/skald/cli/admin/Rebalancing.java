@@ -7,7 +7,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** What is left of a rebalancing, and how each drain stands. */
+/** What is left of a rebalancing, how each drain stands, and which nodes were too slow. */
 final class Rebalancing {
   private Rebalancing() {}
 
@@ -20,7 +20,11 @@ final class Rebalancing {
             .put("splitsLeft", directory.path("splitsLeft").asInt(0))
             .put("underWay", directory.path("orders").size());
     ArrayNode drains = left.putArray("drains");
+    ArrayNode reliefs = left.putArray("reliefs");
     for (JsonNode node : directory.path("nodes")) {
+      if (!node.path("relief").asString("").isEmpty()) {
+        reliefs.add(node.path("relief"));
+      }
       String state = node.path("state").asString("");
       if ((state.equals("draining") || state.equals("leaving"))
           && (node.path("replicas").asInt(0) > 0
@@ -39,6 +43,7 @@ final class Rebalancing {
           "Rebalancing: about %d move(s) and %d split(s) are left, with %d under way."
               .formatted(moves, splits, left.path("underWay").asInt()));
     }
+    left.path("reliefs").forEach(relief -> screen.line(Text.of(relief)));
     for (JsonNode node : left.path("drains")) {
       String waitsFor = Text.of(node.path("waitsFor"));
       screen.line(

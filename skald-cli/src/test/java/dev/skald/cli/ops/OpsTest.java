@@ -160,7 +160,8 @@ class OpsTest {
         """
         {'shards':4,'settled':false,'crowdedShards':0,'rebuildsHeld':false,'movesLeft':3,'splitsLeft':1,
          'nodes':[{'name':'n2','state':'draining','alive':true,'leads':0,'leadsNothing':false,'share':0.5,
-                   'passedOver':false,'replicas':3,'waitsFor':'no node can take a copy'}]}""";
+                   'passedOver':false,'replicas':3,'waitsFor':'no node can take a copy',
+                   'relief':'n2 fell behind.'}]}""";
     answer(200, directory);
     answer(200, "{'nodes':[{},{}]}");
     answer(200, directory);
@@ -168,7 +169,8 @@ class OpsTest {
     for (String command : List.of("nodes", "status")) {
       assertThat(run(command).out())
           .contains("3 move(s) and 1 split(s) are left")
-          .contains("n2 is draining, with 3 replica(s) left", "no node can take a copy");
+          .contains("n2 is draining, with 3 replica(s) left", "no node can take a copy")
+          .contains("n2 fell behind.");
     }
   }
 

@@ -6,6 +6,7 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param leadsNothing whether an operator has told it to hand over all that it leads
  * @param router whether it holds no replicas, and carries other nodes' frames. It never changes.
  * @param home its zone's place among those that should lead, from 1, or 0 if it is not among them
+ * @param relief what has been done about its being too slow for its load
  */
 public record NodeSpec(
     int id,
@@ -34,7 +36,8 @@ public record NodeSpec(
     int revision,
     boolean leadsNothing,
     boolean router,
-    int home) {
+    int home,
+    Relief relief) {
 
   /** Stored by position: add only at the end. */
   public enum State {
@@ -58,6 +61,36 @@ public record NodeSpec(
 
   /** The next bit says that the rack follows that byte. */
   private static final int HAS_RACK = 0x40;
+
+  /** A node that has never been too slow. */
+  public NodeSpec(
+      int id,
+      String name,
+      String peer,
+      String http,
+      String machine,
+      String zone,
+      String rack,
+      State state,
+      int revision,
+      boolean leadsNothing,
+      boolean router,
+      int home) {
+    this(
+        id,
+        name,
+        peer,
+        http,
+        machine,
+        zone,
+        rack,
+        state,
+        revision,
+        leadsNothing,
+        router,
+        home,
+        Relief.NONE);
+  }
 
   /** A node that may hold replicas, and lead. */
   public NodeSpec(
@@ -99,11 +132,17 @@ public record NodeSpec(
         in.varint(),
         (flags & LEADS_NOTHING) != 0,
         fields.has(Field.ROUTER),
-        (int) fields.number(Field.HOME));
+        (int) fields.number(Field.HOME),
+        Objects.requireNonNullElse(fields.get(Field.RELIEF, Relief::read), Relief.NONE));
   }
 
   public void writeTo(Output out) {
-    out.fields(Fields.NONE.with(Field.ROUTER, router).with(Field.HOME, home)).varint(id);
+    Fields fields = Fields.NONE.with(Field.ROUTER, router).with(Field.HOME, home);
+    out.fields(
+            relief.equals(Relief.NONE)
+                ? fields
+                : fields.with(Field.RELIEF, relief, (to, value) -> value.writeTo(to)))
+        .varint(id);
     out.string(name).string(peer).string(http).string(machine).string(zone);
     out.u8(state.ordinal() | (leadsNothing ? LEADS_NOTHING : 0) | (rack.isEmpty() ? 0 : HAS_RACK));
     (rack.isEmpty() ? out : out.string(rack)).varint(revision);
@@ -114,20 +153,32 @@ public record NodeSpec(
     return state == State.ACTIVE && !router;
   }
 
+  /** Whether an operator or the directory has told it to hand over all that it leads. */
+  public boolean barred() {
+    return leadsNothing || relief.resting();
+  }
+
   /** The next revision, in another state. */
   public NodeSpec in(State next) {
-    return new NodeSpec(
-        id, name, peer, http, machine, zone, rack, next, revision + 1, leadsNothing, router, home);
+    return revised(next, leadsNothing, home, relief);
   }
 
   /** The next revision, told to lead nothing or allowed to lead again. */
   public NodeSpec leadingNothing(boolean nothing) {
-    return new NodeSpec(
-        id, name, peer, http, machine, zone, rack, state, revision + 1, nothing, router, home);
+    return revised(state, nothing, home, relief);
   }
 
   /** The next revision, with another place in the order of homes. */
   public NodeSpec atHome(int place) {
+    return revised(state, leadsNothing, place, relief);
+  }
+
+  /** The next revision, with another relief. */
+  public NodeSpec with(Relief next) {
+    return revised(state, leadsNothing, home, next);
+  }
+
+  private NodeSpec revised(State next, boolean nothing, int place, Relief given) {
     return new NodeSpec(
         id,
         name,
@@ -136,11 +187,12 @@ public record NodeSpec(
         machine,
         zone,
         rack,
-        state,
+        next,
         revision + 1,
-        leadsNothing,
+        nothing,
         router,
-        place);
+        place,
+        given);
   }
 
   /** Nodes with a lesser value lead in preference to it. */

@@ -1,6 +1,7 @@
 package dev.skald.core.directory;
 
 import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import java.util.ArrayList;
@@ -86,9 +87,9 @@ record ClusterState(
     return live.contains(node) && nodes.get(node).takesReplicas();
   }
 
-  /** Whether it may, and has not lately failed to take one. */
+  /** Whether it may, and has lately neither failed to take one nor been too slow. */
   boolean proven(int node) {
-    return takes(node) && !passedOver.contains(node);
+    return takes(node) && !passedOver.contains(node) && !nodes.get(node).relief().underWay();
   }
 
   /** Whether {@code node} has lost its copy of this shard, or has lately failed to take one. */
@@ -103,16 +104,30 @@ record ClusterState(
     return takes(node) && meantToLead(node);
   }
 
-  /** Whether {@code node} is in the first home that is up, and no operator has barred it. */
+  /** Whether {@code node} is in the first home that is up, and is not barred. */
   boolean meantToLead(int node) {
+    return meantToLeadOnceRested(node) && !nodes.get(node).relief().resting();
+  }
+
+  boolean meantToLeadOnceRested(int node) {
     return !nodes.get(node).leadsNothing() && nodes.get(node).remoteness() <= home;
   }
 
   /** Whether {@code node} could lead, and would take a shard from {@code other} by its zone. */
   boolean isNearerHome(int node, int other) {
     return takes(node)
-        && !nodes.get(node).leadsNothing()
+        && !nodes.get(node).barred()
         && nodes.get(node).remoteness() < nodes.get(other).remoteness();
+  }
+
+  /** How often a shard on these nodes may be halved, for the relief of those that rest. */
+  int halvings(List<Integer> holders) {
+    return holders.stream()
+        .map(node -> nodes.get(node).relief())
+        .filter(Relief::resting)
+        .mapToInt(Relief::halvings)
+        .max()
+        .orElse(0);
   }
 
   /** Whether the replica of {@code shard} on {@code node} has been silent for too long. */

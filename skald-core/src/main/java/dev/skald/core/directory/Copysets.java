@@ -4,6 +4,7 @@ import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,6 +45,9 @@ final class Copysets {
 
   /** The domains that are so large that each copyset can have only one node from outside. */
   private final List<FailureDomains.Domain> dominant = new ArrayList<>();
+
+  /** The nodes of each copyset in which one is being relieved. */
+  private final BitSet hosting = new BitSet();
 
   private int tolerance = NONE;
 
@@ -128,6 +132,7 @@ final class Copysets {
     spares.clear();
     neighbours.keySet().stream().sorted().toList().forEach(this::makeSpare);
     all.clear();
+    hosting.clear();
     Arrays.fill(copysetOf, NONE);
     tolerance = NONE;
   }
@@ -198,6 +203,9 @@ final class Copysets {
       spares.remove(node);
       neighbours.getOrDefault(node, List.of()).forEach(domain -> domain.remove(node));
     }
+    if (copyset.stream().anyMatch(node -> state.nodes().get(node).relief().underWay())) {
+      copyset.forEach(hosting::set);
+    }
     all.add(copyset.stream().sorted().toList());
   }
 
@@ -229,16 +237,22 @@ final class Copysets {
         failureDomains.confining(nodes) == null ? 0 : 1, state.clashes(nodes) - tolerance);
   }
 
-  /** Whether these nodes are of more than one copyset. */
+  /** Whether these nodes are of more than one copyset, besides those that may have guests. */
   boolean straddle(List<Integer> nodes) {
     int seen = NONE;
     for (int node : nodes) {
-      if (copysetOf[node] != NONE && seen != NONE && copysetOf[node] != seen) {
+      int own = hosting.get(node) ? NONE : copysetOf[node];
+      if (own != NONE && seen != NONE && own != seen) {
         return true;
       }
-      seen = Math.max(seen, copysetOf[node]);
+      seen = Math.max(seen, own);
     }
     return false;
+  }
+
+  /** Whether the node's copyset may have guests. */
+  boolean hosts(int node) {
+    return hosting.get(node);
   }
 
   /** How many of these nodes share a copyset with {@code node}, which may be none. */

@@ -13,6 +13,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.BitSet;
 import java.util.Collections;
@@ -73,6 +74,7 @@ public final class Directory {
   private final Map<Integer, Run> runs = new HashMap<>();
   private final Map<Integer, Order> orders = new TreeMap<>();
   private final Loads loads;
+  private final Speeds speeds;
   private final Rebalancer rebalancer;
   private @Nullable Topology recorded;
   private long plannedAt;
@@ -89,11 +91,13 @@ public final class Directory {
     redundancy = new Redundancy(context, metadata, census);
     calledAt = plannedAt = context.loop.millis();
     loads = new Loads(Weights.storedIn(context.rows), plannedAt);
+    speeds = new Speeds(context.env.growth().firstRest());
     rebalancer =
         new Rebalancer(
             context.env.growth().shardsPerNode(),
             Intent.storedIn(context.rows),
-            context.loop::nanos);
+            context.loop::nanos,
+            speeds::busy);
     if (metadata.nodes().isEmpty() && context.shard.nodes().size() > 1) {
       context.env.clusterMap().nodes().forEach(founder -> metadata.put(founder.in(State.ACTIVE)));
     }
@@ -129,6 +133,9 @@ public final class Directory {
           context.env.topology().shardOf(heartbeat.led().get(i).id()),
           heartbeat.loads().get(i),
           strained);
+    }
+    if (heartbeat.pace() != null) {
+      speeds.report(sender, heartbeat.pace(), heartbeat.led(), now);
     }
     List<Order> its =
         heartbeat.led().stream()
@@ -294,6 +301,11 @@ public final class Directory {
       builds.update(mayLead(state));
       if (!metadata.nodes().isEmpty() && listsEveryHolder()) {
         plan(state);
+        if (census.ready() && context.rows.writes(Format.V6)) {
+          speeds
+              .review(state, rebalancer.intent().copysets(), orders.values(), now)
+              .forEach(metadata::put);
+        }
         if (loads.review(state, now)) {
           context.rows.put(Weights.KEY, loads.planned());
         }

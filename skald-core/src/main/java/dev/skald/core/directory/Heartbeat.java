@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups one for each of {@code led} if there is a stamp, and otherwise none
  * @param retentionMillis the node's own, which is sent only with a stamp, or 0
  * @param vitals for the directory's {@code VitalsBoard}, or empty
+ * @param pace sent only with a stamp, and from format 6
  */
 record Heartbeat(
     long version,
@@ -31,7 +32,8 @@ record Heartbeat(
     @Nullable Stamp stamp,
     List<GroupReport> groups,
     long retentionMillis,
-    byte[] vitals) {
+    byte[] vitals,
+    @Nullable Pace pace) {
   static Heartbeat read(Input in) {
     return new Heartbeat(
         in.varlong(),
@@ -43,7 +45,8 @@ record Heartbeat(
         in.remaining() > 0 ? Stamp.read(in) : null,
         in.remaining() > 0 ? in.list(GroupReport::read) : List.of(),
         in.remaining() > 0 ? in.varlong() : 0,
-        in.remaining() > 0 ? in.bytes() : Bytes.EMPTY);
+        in.remaining() > 0 ? in.bytes() : Bytes.EMPTY,
+        in.remaining() > 0 ? Pace.read(in) : null);
   }
 
   byte[] toFrame() {
@@ -59,8 +62,11 @@ record Heartbeat(
       stamp.writeTo(out).varint(groups.size());
       groups.forEach(group -> group.writeTo(out));
       out.varint(retentionMillis);
-      if (vitals.length > 0) {
+      if (vitals.length > 0 || pace != null) {
         out.bytes(vitals);
+      }
+      if (pace != null) {
+        pace.writeTo(out);
       }
     }
     return out.toBytes();

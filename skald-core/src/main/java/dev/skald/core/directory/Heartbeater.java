@@ -10,6 +10,7 @@ import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,8 @@ public final class Heartbeater {
   public interface Owner {
     /** Each shard that the node leads, and that is not about to regroup, by id. */
     Map<Integer, Leadership> leaderships();
+
+    Pace pace();
 
     void carryOut(Order order);
 
@@ -186,7 +189,8 @@ public final class Heartbeater {
             stamp == null ? null : stamp.plus(now - stampArrivedAt),
             leaderships.values().stream().map(led -> GroupReport.of(led, now)).toList(),
             env.settings().retention().toMillis(),
-            env.vitals().own(now));
+            env.vitals().own(now),
+            env.clusterMap().agreement().writes(Format.V6) ? owner.pace() : null);
     loop.send(node, heartbeat.toFrame());
   }
 

@@ -116,7 +116,10 @@ final class Leveller {
           continue;
         }
         List<Integer> next = Draft.replacing(shard.nodes, node, taker);
-        next = copysets.suit(next) ? next : copysets.of(taker);
+        if (!copysets.suit(next)) {
+          // A shard that is only lent stays within one copy of its own copyset.
+          next = isLent(shard) ? List.of() : copysets.of(taker);
+        }
         if (!next.isEmpty() && Draft.without(next, shard.nodes).stream().allMatch(this::hasRoom)) {
           Change change = draft.bestLed(shard, next);
           if (change.cost() < (best == null ? 0 : best.cost())
@@ -185,10 +188,21 @@ final class Leveller {
 
   /**
    * Barring a node from leading must copy nothing, so its shards move only to even out the data.
+   * Those of a node that is being relieved move only from a leader, once such have fallen behind.
    */
   private boolean isPinned(Shard shard, int from, int to) {
+    if (isLent(shard)) {
+      return state.halvings(shard.nodes) == 0 || shard.nodes.getFirst() != from;
+    }
+    if (copysets.hosts(to)) {
+      return true; // Its own copies will come back.
+    }
     return !shard.nodes.stream().allMatch(state::mayLead)
         && draft.holding(from) - draft.holding(to) <= shard.weight / state.copies() + BAND;
+  }
+
+  private boolean isLent(Shard shard) {
+    return shard.nodes.stream().anyMatch(node -> state.nodes().get(node).relief().underWay());
   }
 
   private boolean isShort(int node) {

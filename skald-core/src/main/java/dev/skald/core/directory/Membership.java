@@ -117,7 +117,8 @@ final class Membership {
                 same.revision(),
                 same.leadsNothing(),
                 router,
-                home))) {
+                home,
+                same.relief()))) {
       return;
     }
     if (same != null) {
@@ -177,7 +178,9 @@ final class Membership {
 
   private void setLeadsNothing(String name, boolean nothing) throws Failure {
     NodeSpec node = require(name);
-    if (node.leadsNothing() != nothing) {
+    if (!nothing && node.relief().resting()) {
+      metadata.put(node.leadingNothing(false).with(node.relief().next()));
+    } else if (node.leadsNothing() != nothing) {
       metadata.put(node.leadingNothing(nothing));
     }
   }

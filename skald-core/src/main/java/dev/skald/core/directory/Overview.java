@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
+import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.ShardSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,6 +53,7 @@ public record Overview(
    * @param share the fraction of all hashes of which it holds a copy
    * @param load the work that it is meant to lead, as a multiple of the mean, or 0 if it is silent
    * @param waitsFor why it can't be emptied or removed just now, as a sentence, or ""
+   * @param relief why others lead or hold its shards, as a sentence, or ""
    */
   public record Node(
       int id,
@@ -70,7 +72,8 @@ public record Overview(
       boolean passedOver,
       double share,
       double load,
-      String waitsFor) {
+      String waitsFor,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String relief) {
     /** One that is about to be added. */
     public static Node joining(
         int id,
@@ -83,7 +86,7 @@ public record Overview(
         boolean router) {
       return new Node(
           id, name, peer, http, machine, zone, rack, router, "joining", false, 0, 0, false, false,
-          0, 0, "");
+          0, 0, "", "");
     }
   }
 
@@ -169,7 +172,24 @@ public record Overview(
         state.passedOver().contains(node.id()),
         held.stream().mapToDouble(ShardSpec::share).sum(),
         state.live().contains(node.id()) ? loads[node.id()] : 0,
-        EMPTYING.contains(node.state()) ? waitsFor(node, state, alive, held) : "");
+        EMPTYING.contains(node.state()) ? waitsFor(node, state, alive, held) : "",
+        reasonFor(node));
+  }
+
+  /** Why others lead or hold the node's shards, or "" if they don't. */
+  static String reasonFor(NodeSpec node) {
+    Relief relief = node.relief();
+    String cause =
+        relief.speedPercent() == 0
+            ? "%s was much slower than its partners, which could not lead for it too."
+                .formatted(node.name())
+            : "%s fell behind, at %d%% of the typical node's speed."
+                .formatted(node.name(), relief.speedPercent());
+    return switch (relief.stage()) {
+      case RESTING -> cause + " Others lead its shards for now.";
+      case ON_TRIAL -> cause + " It now leads again, on trial.";
+      case OVER -> "";
+    };
   }
 
   private static String waitsFor(

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Works out where the shards should be next, from one look at the cluster. It repairs if there is
@@ -54,6 +55,7 @@ final class Plan {
   private final int leaders;
   private final Copysets copysets;
   private final Draft draft;
+  private final Guests guests;
 
   /** Each is called until it returns false. */
   private final Deque<BooleanSupplier> steps = new ArrayDeque<>();
@@ -69,13 +71,15 @@ final class Plan {
   /**
    * @param underWay by shard, the orders that are taken as done
    * @param earlierWeights those of the last plan
+   * @param busy by node, the share of its time that is taken now
    */
   Plan(
       ClusterState state,
       Map<Integer, Order> underWay,
       Intent earlier,
       int shardsPerNode,
-      Weights earlierWeights) {
+      Weights earlierWeights,
+      IntToDoubleFunction busy) {
     this.earlier = earlier;
     this.earlierWeights = earlierWeights;
     this.state = state;
@@ -92,6 +96,7 @@ final class Plan {
     copysets = new Copysets(state, earlier.copysets());
     // A node is meant to have a loop for each shard that it leads.
     draft = new Draft(state, members.size(), Math.max(1, shardsPerNode));
+    guests = new Guests(state, draft, copysets, members, busy);
     splitsOn = new int[state.nodes().size()];
 
     once(this::weigh);
@@ -211,6 +216,9 @@ final class Plan {
     }
     if (shard.movable && !state.mayLead(shard.nodes.getFirst())) {
       draft.place(shard, draft.bestLed(shard, shard.nodes).nodes());
+      if (!rebuildsHeld && !state.mayLead(shard.nodes.getFirst())) {
+        guests.invite(shard);
+      }
     }
     repairs |= !shard.nodes.equals(before);
   }
@@ -353,6 +361,9 @@ final class Plan {
       if (splitting.isEmpty()) {
         int each = Math.max(shardsPerNode, Math.ceilDiv(draft.shards().size(), members.size()));
         steps.add(new Leveller(state, draft, copysets, members, mostReplicas(each))::relieveNext);
+        if (shardsPerNode > 0) {
+          forEach(members, this::splitForRelief);
+        }
         if (!earlierWeights.equals(state.weights())) {
           forEach(members, this::splitIfOverloaded);
         }
@@ -392,6 +403,13 @@ final class Plan {
           .reduce((lighter, heavier) -> load(lighter.spec) >= excess ? lighter : heavier)
           .ifPresent(this::split);
     }
+  }
+
+  private void splitForRelief(int node) {
+    guests
+        .toHalve(node, 1.0 / shardsPerNode / members.size())
+        .filter(shard -> shard.movable)
+        .ifPresent(this::split);
   }
 
   private boolean maySplit(Shard shard) {

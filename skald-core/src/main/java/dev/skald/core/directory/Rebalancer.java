@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +26,15 @@ final class Rebalancer {
 
   private final int shardsPerNode;
   private final LongSupplier nanos;
+  private final IntToDoubleFunction busy;
   private @Nullable Plan unfinished;
   private @Nullable Plan plan;
   private Intent intent;
   private List<Goal> goals = new ArrayList<>();
 
-  Rebalancer(int shardsPerNode, Intent intent, LongSupplier nanos) {
+  /** {@code busy} gives the share of a node's time that is taken now. */
+  Rebalancer(int shardsPerNode, Intent intent, LongSupplier nanos, IntToDoubleFunction busy) {
+    this.busy = busy;
     this.intent = intent;
     this.shardsPerNode = shardsPerNode;
     this.nanos = nanos;
@@ -55,7 +59,8 @@ final class Rebalancer {
               Map.copyOf(underWay),
               intent,
               shardsPerNode,
-              (plan == null ? state : plan.state()).weights());
+              (plan == null ? state : plan.state()).weights(),
+              busy);
     }
     // A plan is acted on even if it is outdated by now, or constant change would stop all repair.
     return think() ? adopt(state, underWay) : List.of();

@@ -104,7 +104,7 @@ public final class NodeHealth {
   private void judgePace(long now) {
     // It takes much lag to become slow, and only some to stay so.
     int laggards = count(r -> r.lag() == Lag.MUCH || (slow && r.lag() == Lag.SOME));
-    boolean lagging = 2 * laggards > count(replica -> replica.lag() != null);
+    boolean lagging = 2 * laggards > count(replica -> replica.lag() != null) && !leadsForOthers();
     boolean compared = 2 * count(ReplicaHealth::allInSync) > count(replica -> true);
     if (slowness.update(lagging, compared, now) != slow) {
       slow = !slow;
@@ -114,6 +114,15 @@ public final class NodeHealth {
         LOG.info("This node keeps up with its peers again, and may take its shards back.");
       }
     }
+  }
+
+  /** It then lags because it has more to do. Were it to hand over, a partner would have double. */
+  private boolean leadsForOthers() {
+    return clusterMap.topology().shardsOn(node).stream()
+        .filter(shard -> shard.nodes().getFirst() == node)
+        .flatMap(shard -> shard.nodes().stream())
+        .map(clusterMap::node)
+        .anyMatch(member -> member != null && member.id() != node && member.relief().resting());
   }
 
   /** Whether all of its loops are running. Only if not could a restart help. */

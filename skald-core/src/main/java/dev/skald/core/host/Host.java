@@ -3,10 +3,12 @@ package dev.skald.core.host;
 import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.History;
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Heartbeater;
 import dev.skald.core.directory.Leadership;
 import dev.skald.core.directory.Order;
+import dev.skald.core.directory.Pace;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.environment.RejoinPacer;
 import dev.skald.core.environment.VitalsBoard;
@@ -107,7 +109,9 @@ public final class Host {
     }
     heartbeater =
         new Heartbeater(
-            env, routedLoops.getFirst(), new HeartbeatersOwner(() -> map.vouchedFor(knownNodes)));
+            env,
+            routedLoops.getFirst(),
+            new HeartbeatersOwner(loops.getFirst(), () -> map.vouchedFor(knownNodes)));
     if (storage.refilling() || !map.found()) {
       env.rejoinPacer().beginRefilling(storage::refilled);
     }
@@ -188,6 +192,12 @@ public final class Host {
   /** What {@code /health} answers. */
   public boolean healthy() {
     return health.ready();
+  }
+
+  /** Whether the directory has found this node too slow for its load, and has others lead. */
+  public boolean resting() {
+    NodeSpec self = env.clusterMap().node(env.node());
+    return self != null && self.relief().resting();
   }
 
   /** What {@code /health/steady} answers. */
@@ -377,15 +387,23 @@ public final class Host {
   }
 
   private final class HeartbeatersOwner implements Heartbeater.Owner {
+    private final PaceMeter meter;
     private final Runnable onInformed;
 
-    HeartbeatersOwner(Runnable onInformed) {
+    HeartbeatersOwner(Loop loop, Runnable onInformed) {
+      meter = new PaceMeter(loop);
       this.onInformed = onInformed;
     }
 
     @Override
     public Map<Integer, Leadership> leaderships() {
       return Host.this.leaderships();
+    }
+
+    @Override
+    public Pace pace() {
+      long[] turns = workers.stream().mapToLong(worker -> worker.shards().turns()).toArray();
+      return meter.read(turns, env.load().now(), health.slow());
     }
 
     @Override

@@ -271,7 +271,7 @@ public final class Worker {
       return Willingness.LEAVING;
     }
     NodeSpec self = env.clusterMap().node(env.node());
-    if (health.slow() || (self != null && self.leadsNothing())) {
+    if (health.slow() || (self != null && self.barred())) {
       return Willingness.RELUCTANT;
     }
     return Willingness.WILLING;

@@ -44,6 +44,7 @@ public final class Counters {
   private Map<String, String> restraining = new LinkedHashMap<>();
   private Map<String, String> restrained = Map.of();
   private long workBefore;
+  private long workTaken;
   private long refusedBefore;
   private long load;
   private int strain;
@@ -91,6 +92,17 @@ public final class Counters {
     return load;
   }
 
+  /** What {@link #load} counts, and any backlog too, since this was last called. */
+  public long takeWork() {
+    long fresh = work() - workTaken;
+    workTaken += fresh;
+    return fresh;
+  }
+
+  private long work() {
+    return counts[Count.TURNS.ordinal()] + counts[Count.SAGAS_STARTED.ordinal()];
+  }
+
   /** Whether it has lately kept work waiting, or refused it, for seconds on end. */
   public boolean strained() {
     return strain >= STRAINED_SECONDS;
@@ -100,7 +112,7 @@ public final class Counters {
   public void endSecond(long millis, long queueDelayMillis) {
     restrained = restraining;
     restraining = new LinkedHashMap<>();
-    long work = counts[Count.TURNS.ordinal()] + counts[Count.SAGAS_STARTED.ordinal()];
+    long work = work();
     load = Math.max(0, work - workBefore) * 1000 / Math.max(1, millis);
     boolean behind =
         queueDelayMillis >= Load.QUEUEING_MILLIS

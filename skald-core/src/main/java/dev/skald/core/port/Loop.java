@@ -101,6 +101,11 @@ public interface Loop extends Executor {
     return null;
   }
 
+  /** How many turns this process must run before a leader's code has been compiled. */
+  default long turnsToWarmUp() {
+    return 0;
+  }
+
   /** Starts a job on a thread of its own, which yields to the loops. */
   void runAside(SideJob job);
 

@@ -277,9 +277,23 @@ final class LeaderPlacement {
             .filter(replica::canTransferTo)
             .sorted(Comparator.comparing(this::isStepBack))
             .toList();
+    // A guest that is only busy may be reluctant too, but is far quicker than a node that rests.
     int lastResort =
-        own == Willingness.LEAVING && !able.isEmpty() ? able.getFirst() : Replica.NOBODY;
+        able.stream()
+            .filter(node -> own == Willingness.LEAVING || (rests(env.node()) && !isBarred(node)))
+            .findFirst()
+            .orElse(Replica.NOBODY);
     return able.stream().filter(node -> !replica.reluctant(node)).findFirst().orElse(lastResort);
+  }
+
+  private boolean rests(int node) {
+    NodeSpec known = env.clusterMap().node(node);
+    return known != null && known.relief().resting();
+  }
+
+  private boolean isBarred(int node) {
+    NodeSpec known = env.clusterMap().node(node);
+    return known == null || known.barred();
   }
 
   private int claimant(ShardSpec spec, Replica replica) {

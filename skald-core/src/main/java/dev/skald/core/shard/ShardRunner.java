@@ -45,6 +45,7 @@ public final class ShardRunner {
 
   // For other threads, as of the last tick.
   private volatile int leading;
+  private volatile long turns;
   private volatile boolean handedOver;
   private volatile Map<Integer, Leadership> leaderships = Map.of();
 
@@ -183,11 +184,13 @@ public final class ShardRunner {
     replicas.leaderStarts.tick();
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     int led = 0;
+    long ran = turns;
     boolean owes = false;
     List<ReplicaHealth> members = new ArrayList<>();
     Map<Integer, Leadership> taking = new TreeMap<>();
     for (ShardSupervisor supervisor : replicas.all()) {
       supervisor.tick(willingness, burden);
+      ran += supervisor.takeWork();
       led += supervisor.test(Shard::leads) ? 1 : 0;
       owes |= supervisor.test(Shard::owesAnswers);
       if (supervisor.spec().isOn(env.node())) {
@@ -209,7 +212,13 @@ public final class ShardRunner {
     leading = led;
     handedOver = led == 0 && !owes;
     leaderships = taking;
+    turns = ran;
     return members;
+  }
+
+  /** The turns that its shards have run, and the sagas that they have started. Any thread. */
+  public long turns() {
+    return turns;
   }
 
   private Burden measureBurden() {

@@ -233,6 +233,10 @@ final class ShardSupervisor {
     return contact == null ? null : new Leadership(counters.load(), counters.strained(), contact);
   }
 
+  long takeWork() {
+    return counters.takeWork();
+  }
+
   void endSecond(long millis) {
     counters.endSecond(millis, queueDelayMillis());
   }

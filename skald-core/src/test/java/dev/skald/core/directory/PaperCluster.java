@@ -11,6 +11,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.state.Row;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -52,6 +53,7 @@ final class PaperCluster {
   private final int shardsANode;
   private final IntFunction<Site> sites;
   private Loads loads = new Loads(Weights.EVEN, 0);
+  private Speeds speeds = new Speeds(Duration.ofMinutes(2));
   private long now;
 
   PaperCluster(int size, IntFunction<Site> sites) {
@@ -66,7 +68,7 @@ final class PaperCluster {
     this.replicas = replicas;
     this.shardsANode = shardsANode;
     this.sites = sites;
-    rebalancer = new Rebalancer(shardsANode, Intent.NONE, () -> 0);
+    rebalancer = new Rebalancer(shardsANode, Intent.NONE, () -> 0, speeds::busy);
     growTo(size);
     topology = FirstPlacement.of(List.copyOf(nodes), shardsANode * size, replicas);
   }
@@ -84,7 +86,10 @@ final class PaperCluster {
 
   /** A new leader of the directory remembers only what is stored. */
   void failOver() {
-    rebalancer = new Rebalancer(shardsANode, Intent.read(stored(rebalancer.intent())), () -> 0);
+    speeds = new Speeds(Duration.ofMinutes(2));
+    rebalancer =
+        new Rebalancer(
+            shardsANode, Intent.read(stored(rebalancer.intent())), () -> 0, speeds::busy);
     loads = new Loads(Weights.read(stored(loads.planned())), now);
   }
 
@@ -146,6 +151,21 @@ final class PaperCluster {
     }
     now += Loads.WINDOW_MILLIS;
     loads.review(state(), now);
+  }
+
+  /** Lets a second pass, in which each live node reports that, and a round is carried out. */
+  void pace(IntFunction<Pace> paces) {
+    now += Heartbeater.HEARTBEAT_MILLIS;
+    ClusterState state = state();
+    for (int node : state.live()) {
+      List<ShardSpec> led =
+          topology.shardsOn(node).stream().filter(s -> s.nodes().getFirst() == node).toList();
+      speeds.report(node, paces.apply(node), led, now);
+    }
+    speeds
+        .review(state, rebalancer.intent().copysets(), List.of(), now)
+        .forEach(node -> nodes.set(node.id(), node));
+    carryOutARound();
   }
 
   /** What the busiest node leads, as a multiple of the mean. */

@@ -248,7 +248,7 @@ class RebalancerTest {
                 cluster.topology.shards().getLast().movedTo(List.of(1, 0, 2))));
 
     for (int move = 0; move < 6; move++) {
-      cluster.rebalancer = new Rebalancer(0, cluster.rebalancer.intent(), () -> 0);
+      cluster.rebalancer = new Rebalancer(0, cluster.rebalancer.intent(), () -> 0, node -> 0);
       cluster.carryOutARound();
     }
 
@@ -260,7 +260,7 @@ class RebalancerTest {
   void noNodeTakesMoreThanTwoCopiesAtOnce() {
     PaperCluster cluster = new PaperCluster(21, Site::unlabelled);
     cluster.growTo(22);
-    Rebalancer rebalancer = new Rebalancer(0, Intent.NONE, () -> 0);
+    Rebalancer rebalancer = new Rebalancer(0, Intent.NONE, () -> 0, node -> 0);
 
     List<Order> orders = rebalancer.next(cluster.state(), Map.of());
 
@@ -375,7 +375,8 @@ class RebalancerTest {
     PaperCluster cluster = new PaperCluster(30, Site::inThreeZones);
     cluster.dead.add(7);
     long[] nanos = {0};
-    Rebalancer slow = new Rebalancer(3, Intent.NONE, () -> nanos[0] += Rebalancer.SLICE_NANOS);
+    Rebalancer slow =
+        new Rebalancer(3, Intent.NONE, () -> nanos[0] += Rebalancer.SLICE_NANOS, node -> 0);
 
     assertThat(slow.next(cluster.state(), Map.of())).isEmpty();
     int slices = 1;

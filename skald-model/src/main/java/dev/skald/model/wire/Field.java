@@ -44,6 +44,9 @@ public enum Field {
   /** On a node: its zone's place among those in which leaders are at home. */
   HOME(91),
 
+  /** On a node: what the directory has done about its being too slow for its load. */
+  RELIEF(92),
+
   // 100 to 119: backups and recovery.
 
   /** On a shard's account: the cut that its last split came after. */

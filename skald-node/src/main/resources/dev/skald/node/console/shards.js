@@ -37,7 +37,7 @@ export function totalsOf(cluster) {
   };
 }
 
-/** What is left of a rebalancing, and what each drain waits for. */
+/** What is left of a rebalancing, what each drain waits for, and which nodes were too slow. */
 export function rebalancingNotices({ directory, directorySilent }) {
   if (!directory) {
     return directorySilent && el("p.banner.warn", el("strong", "The directory did not answer. "), "Any drain or rebalancing is not shown.");
@@ -50,6 +50,7 @@ export function rebalancingNotices({ directory, directorySilent }) {
       `${count(resizing)} shard(s) have another number for now.`),
     ...nodes.map(({ name, state, waitsFor }) =>
       waitsFor && el("p.banner.warn", el("strong", `${name} is ${state}, but has to wait. `), waitsFor)),
+    ...nodes.map(({ relief }) => relief && el("p.banner.warn", el("strong", "A node was too slow. "), relief)),
   ].filter(Boolean);
   return notices.length > 0 && el("div.stack", notices);
 }

@@ -76,7 +76,9 @@ public enum Fault {
    * In a move, all of the next group but one get only small frames, and that one then loses its
    * disk.
    */
-  LOPSIDED_MOVE;
+  LOPSIDED_MOVE,
+  /** All the nodes of a shard are slow under load, for long enough that a guest comes to lead. */
+  SLOW_TRIO;
 
   /** Whether it can change which nodes hold a shard. */
   public boolean reshapes() {

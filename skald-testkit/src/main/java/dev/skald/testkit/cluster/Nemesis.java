@@ -96,6 +96,17 @@ public final class Nemesis {
     }
   }
 
+  /**
+   * If it is among the faults, slows a trio and lets time pass until the directory acts. A
+   * directory that other faults keep deposing never would.
+   */
+  public void slowATrio() {
+    if (faults.contains(Fault.SLOW_TRIO)) {
+      injected.put(Fault.SLOW_TRIO, 1);
+      new SlowTrio(cluster, repairs, random, omen).begin();
+    }
+  }
+
   /** Adds one fault in the next few milliseconds, if it has been started. */
   public void strikeSoon() {
     if (started) {
@@ -235,6 +246,7 @@ public final class Nemesis {
       case NEW_HOME -> moveHome();
       case MOVE -> move();
       case LOPSIDED_MOVE -> moveLopsidedly();
+      case SLOW_TRIO -> false; // It comes before the others.
       case SPLIT -> split();
     };
   }

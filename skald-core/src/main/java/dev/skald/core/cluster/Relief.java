@@ -1,0 +1,67 @@
+package dev.skald.core.cluster;
+
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
+import dev.skald.model.wire.Output;
+
+/**
+ * What the directory has done about a node that was too slow for its load.
+ *
+ * @param verdicts how often it has been found so, since it last kept up for long
+ * @param halvings how often its shards may be halved, because those who led them instead could not
+ *     keep up either
+ * @param speedPercent what it ran in a busy second at the last verdict, beside the typical node
+ */
+public record Relief(Stage stage, int verdicts, int halvings, int speedPercent) {
+  public static final Relief NONE = new Relief(Stage.OVER, 0, 0, 0);
+
+  /** Stored by position: add only at the end. */
+  public enum Stage {
+    OVER,
+    /** Others lead its shards. */
+    RESTING,
+    /** It leads again, but the others keep their copies, so that a relapse copies nothing. */
+    ON_TRIAL
+  }
+
+  private static final Stage[] STAGES = Stage.values();
+
+  static Relief read(Input in) {
+    int stage = in.u8();
+    if (stage >= STAGES.length) {
+      throw new MalformedException("a node's relief is at an unknown stage");
+    }
+    return new Relief(STAGES[stage], in.varint(), in.varint(), in.varint());
+  }
+
+  Output writeTo(Output out) {
+    return out.u8(stage.ordinal()).varint(verdicts).varint(halvings).varint(speedPercent);
+  }
+
+  public boolean resting() {
+    return stage == Stage.RESTING;
+  }
+
+  /** Whether the node is resting or on trial. */
+  public boolean underWay() {
+    return stage != Stage.OVER;
+  }
+
+  /** After one more verdict. */
+  public Relief renewed(int percent) {
+    return new Relief(Stage.RESTING, verdicts + 1, halvings, percent);
+  }
+
+  public Relief halvedTo(int times) {
+    return new Relief(stage, verdicts, times, speedPercent);
+  }
+
+  /** A rest is followed by a trial, and that by a time in which only the verdicts are kept. */
+  public Relief next() {
+    return switch (stage) {
+      case RESTING -> new Relief(Stage.ON_TRIAL, verdicts, halvings, speedPercent);
+      case ON_TRIAL -> new Relief(Stage.OVER, verdicts, 0, speedPercent);
+      case OVER -> NONE;
+    };
+  }
+}

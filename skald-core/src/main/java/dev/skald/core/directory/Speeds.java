@@ -1,0 +1,340 @@
+package dev.skald.core.directory;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.Relief;
+import dev.skald.core.cluster.ShardSpec;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares each node with the whole cluster, and decides on its {@link Relief}. A node rests when
+ * its work queues and the typical node would run that work much faster. So a slow node that copes
+ * is left alone, and so is a cluster that is overloaded everywhere. See journal/slow-trios.md.
+ *
+ * <p>Only the reliefs are stored. A new leader of the directory begins every wait again.
+ */
+final class Speeds {
+  /** How long a node must lag, beyond the time in which it keeps up. A pause is over sooner. */
+  private static final long EVIDENCE_MILLIS = 3500;
+
+  /** It is enough on trial, and beside a partner that is given a rest. */
+  private static final long SUSPICION_MILLIS = 1500;
+
+  /** A longer gap between two reports says nothing of the time in between. */
+  private static final long LONGEST_STEP_MILLIS = 3 * Heartbeater.HEARTBEAT_MILLIS / 2;
+
+  /**
+   * A node that has handed its shards to its partners keeps up, which counts for this much less.
+   */
+  private static final long IDLE_PARTS = 10;
+
+  /** A rest pays if the node's speed is under this part of the share of nodes that still lead. */
+  private static final double WORTH_RESTING = 0.75;
+
+  /** Shards are cut so that the typical node would be no busier than this with a part of one. */
+  private static final double AMPLY_BUSY = 0.75;
+
+  /** How long a guest must have carried its shards before a lag is taken to be its own fault. */
+  private static final long PROOF_MILLIS = 10_000;
+
+  /** Only a trial can show that a whole copyset has recovered. Each verdict doubles the rest. */
+  private static final int MOST_DOUBLINGS = 4;
+
+  /** How long verdicts are held against a node that keeps up again. */
+  private static final long MEMORY_MILLIS = 3_600_000;
+
+  /** What has been heard of one node. */
+  private static final class Watch {
+    Pace pace;
+    List<ShardSpec> led = List.of();
+    long heardAt;
+    double busy;
+
+    /** For how long it has queued its work and been slow, less the time in which it has not. */
+    long lagging;
+
+    /** Likewise, for how long the shards that it should lead have queued, whoever led them. */
+    long behind;
+
+    /** How long it has kept up since its shards last changed. */
+    long carried;
+
+    /** Whether, when it last led, it queued its work though it ran that at a fair speed. */
+    boolean overworked;
+
+    boolean outpacedAtRest;
+
+    Watch(Pace pace, long now) {
+      this.pace = pace;
+      heardAt = now;
+      busy = pace.load().busy();
+    }
+  }
+
+  private record Since(Relief.Stage stage, int verdicts, long at) {}
+
+  private final Map<Integer, Watch> watches = new TreeMap<>();
+  private final Map<Integer, Since> stages = new HashMap<>();
+  private final long firstRestMillis;
+  private double typicalSpeed;
+  private long reviewedAt;
+
+  Speeds(Duration firstRest) {
+    firstRestMillis = firstRest.toMillis();
+  }
+
+  /** Takes a heartbeat. */
+  void report(int node, Pace pace, List<ShardSpec> led, long now) {
+    Watch watch = watches.computeIfAbsent(node, absent -> new Watch(pace, now));
+    long step = Math.min(now - watch.heardAt, LONGEST_STEP_MILLIS);
+    if (!led.equals(watch.led)) {
+      watch.carried = 0;
+    }
+    watch.pace = pace;
+    watch.led = led;
+    watch.heardAt = now;
+    watch.busy += (pace.load().busy() - watch.busy) / 4;
+    boolean lags = pace.queues() && pace.speed() < WORTH_RESTING * typicalSpeed;
+    long credit = led.isEmpty() ? step / IDLE_PARTS : step;
+    watch.lagging = Math.clamp(watch.lagging + (lags ? step : -credit), 0, EVIDENCE_MILLIS);
+    watch.overworked = led.isEmpty() ? watch.overworked : pace.queues() && !lags;
+    watch.carried += lags ? 0 : step;
+  }
+
+  /** The share of its time that the node has lately been busy. */
+  double busy(int node) {
+    Watch watch = watches.get(node);
+    return watch == null ? 1 : watch.busy;
+  }
+
+  /**
+   * Gives the next revisions of the nodes whose relief is to change.
+   *
+   * @param orders those under way
+   */
+  Collection<NodeSpec> review(
+      ClusterState state, List<List<Integer>> copysets, Collection<Order> orders, long now) {
+    watches.keySet().removeIf(node -> !state.takes(node));
+    typicalSpeed = typical(watch -> watch.pace.speed());
+    countBehind(state, orders, Math.min(now - reviewedAt, LONGEST_STEP_MILLIS));
+    reviewedAt = now;
+    Review review = new Review(state, copysets);
+    state.nodes().forEach(node -> review.advance(node, now));
+    // With no node besides a shard's own, its replicas' comparison of each other says it all.
+    if (watches.size() > state.copies()) {
+      watches.forEach(review::excuse);
+      watches.forEach(review::judge);
+      review.spread();
+    }
+    return review.changed.values();
+  }
+
+  /** The median among the nodes that have work. */
+  private double typical(ToDoubleFunction<Watch> measure) {
+    double[] sorted =
+        watches.values().stream()
+            .filter(watch -> watch.pace.turns() > 0)
+            .mapToDouble(measure)
+            .sorted()
+            .toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+  }
+
+  /** A shard is not behind while its nodes carry out orders, which may be the remedy. */
+  private void countBehind(ClusterState state, Collection<Order> orders, long step) {
+    Set<Integer> changing =
+        orders.stream()
+            .flatMap(order -> state.topology().shardOf(order.shard()).nodes().stream())
+            .collect(toSet());
+    Set<Integer> behind =
+        watches.values().stream()
+            .filter(watch -> watch.pace.queues())
+            .flatMap(watch -> watch.led.stream())
+            .filter(shard -> shard.nodes().stream().noneMatch(changing::contains))
+            .map(shard -> shard.nodes().getFirst())
+            .collect(toSet());
+    watches.forEach(
+        (node, watch) ->
+            watch.behind =
+                Math.clamp(
+                    watch.behind + (behind.contains(node) ? step : -step), 0, EVIDENCE_MILLIS));
+  }
+
+  private final class Review {
+    private static final Logger LOG = LoggerFactory.getLogger(Speeds.class);
+
+    private final ClusterState state;
+    private final List<List<Integer>> copysets;
+    private final double[] leading;
+    private final Map<Integer, NodeSpec> changed = new TreeMap<>();
+
+    Review(ClusterState state, List<List<Integer>> copysets) {
+      this.state = state;
+      this.copysets = copysets;
+      leading = state.leading(state.weights());
+    }
+
+    private Relief reliefOf(int node) {
+      return changed.getOrDefault(node, state.nodes().get(node)).relief();
+    }
+
+    private void set(int node, Relief relief) {
+      changed.put(node, state.nodes().get(node).with(relief));
+    }
+
+    /** Ends the stage that the node is at, if that is due. */
+    void advance(NodeSpec node, long now) {
+      Relief relief = node.relief();
+      if (relief.equals(Relief.NONE)) {
+        stages.remove(node.id());
+        return;
+      }
+      Since since = stages.get(node.id());
+      if (since == null || since.stage != relief.stage() || since.verdicts != relief.verdicts()) {
+        since = new Since(relief.stage(), relief.verdicts(), now);
+        stages.put(node.id(), since);
+      }
+      long lasts =
+          switch (relief.stage()) {
+            case RESTING -> firstRestMillis << Math.clamp(relief.verdicts() - 1, 0, MOST_DOUBLINGS);
+            case ON_TRIAL -> firstRestMillis / 2;
+            case OVER -> MEMORY_MILLIS;
+          };
+      if (now - since.at >= lasts || (relief.resting() && hasCaughtUp(node.id()))) {
+        set(node.id(), relief.next());
+        if (relief.resting()) {
+          LOG.info("{} has rested, and leads again on trial.", node.name());
+        } else if (relief.underWay()) {
+          LOG.info("{} has kept up on trial, and takes its copies back.", node.name());
+        }
+      }
+    }
+
+    /** Beside partners that are sound, a node can tell that it has recovered. Once, it may. */
+    private boolean hasCaughtUp(int node) {
+      Watch watch = watches.get(node);
+      if (watch == null) {
+        return false;
+      }
+      watch.outpacedAtRest |= watch.pace.outpaced();
+      return watch.outpacedAtRest
+          && !watch.pace.outpaced()
+          && reliefOf(node).verdicts() == 1
+          && partnersOf(node).noneMatch(partner -> reliefOf(partner).underWay());
+    }
+
+    void judge(int node, Watch watch) {
+      long needed = reliefOf(node).underWay() ? SUSPICION_MILLIS : EVIDENCE_MILLIS;
+      if (watch.lagging >= needed) {
+        // A partner that is as slow would only be handed the node's shards.
+        Set<Integer> slow = new TreeSet<>(Set.of(node));
+        partnersOf(node).filter(this::isSuspect).forEach(slow::add);
+        rest(slow, watch.pace.speed() / typicalSpeed);
+      } else if (watch.behind >= EVIDENCE_MILLIS
+          && watch.led.isEmpty()
+          && watch.pace.outpaced()
+          && !watch.overworked
+          && leading[node] <= Guests.OVERLOAD) {
+        rest(Set.of(node), 0); // Its partners found it slow first, and can't lead for it too.
+      }
+    }
+
+    private boolean isSuspect(int node) {
+      Watch watch = watches.get(node);
+      return watch != null && (reliefOf(node).underWay() || watch.lagging >= SUSPICION_MILLIS);
+    }
+
+    /** A shard whose turns are dear would make each node that it came to look slow. */
+    void excuse(int node, Watch watch) {
+      if (watch.lagging > 0 && isUnprovenGuest(node, watch)) {
+        watch.lagging = 0;
+      }
+    }
+
+    private boolean isUnprovenGuest(int node, Watch watch) {
+      return watch.carried < PROOF_MILLIS
+          && !reliefOf(node).underWay()
+          && watch.led.stream()
+              .flatMap(shard -> shard.nodes().stream())
+              .filter(member -> state.nodes().get(member).relief().underWay())
+              .anyMatch(
+                  member ->
+                      copysets.stream().noneMatch(set -> set.containsAll(List.of(node, member))));
+    }
+
+    private Stream<Integer> partnersOf(int node) {
+      return state.topology().shardsOn(node).stream()
+          .flatMap(shard -> shard.nodes().stream())
+          .distinct()
+          .filter(partner -> partner != node);
+    }
+
+    /** Rests those nodes, if the others would then run more than their speed allows now. */
+    private void rest(Set<Integer> slow, double speed) {
+      List<Integer> able = watches.keySet().stream().filter(state::meantToLeadOnceRested).toList();
+      double left =
+          (double) able.stream().filter(n -> !slow.contains(n) && !reliefOf(n).resting()).count()
+              / able.size();
+      if (left < 0.5 || speed >= WORTH_RESTING * left) {
+        return;
+      }
+      for (int node : slow) {
+        Watch watch = watches.get(node);
+        if (watch != null && !reliefOf(node).resting()) {
+          watch.lagging = 0;
+          watch.outpacedAtRest = false;
+          set(node, reliefOf(node).renewed((int) Math.round(100 * speed)));
+          LOG.warn("{}", Overview.reasonFor(changed.getOrDefault(node, state.nodes().get(node))));
+        }
+      }
+    }
+
+    /**
+     * Lets resting nodes' shards be halved at least once more, if those that should lead them can't
+     * keep up. It aims at parts for which the typical node has room.
+     */
+    void spread() {
+      Set<Integer> resting = new TreeSet<>();
+      watches.forEach(
+          (node, watch) -> {
+            if (watch.behind >= EVIDENCE_MILLIS && leading[node] > Guests.OVERLOAD) {
+              watch.behind = 0;
+              state.topology().shardsOn(node).stream()
+                  .filter(shard -> shard.nodes().getFirst().equals(node))
+                  .flatMap(shard -> shard.nodes().stream())
+                  .filter(member -> reliefOf(member).resting())
+                  .forEach(resting::add);
+            }
+          });
+      int before = state.halvings(List.copyOf(resting));
+      if (resting.isEmpty() || before >= Guests.MOST_HALVINGS) {
+        return;
+      }
+      double room = AMPLY_BUSY / typical(watch -> watch.busy) - 1;
+      int halvings = before + 1;
+      while (halvings < Guests.MOST_HALVINGS && room * (1 << halvings) < 1) {
+        halvings++;
+      }
+      for (int node : resting) {
+        LOG.warn(
+            "Those that lead for {} can't keep up, and its shards are spread in parts of 1/{}.",
+            state.nodes().get(node).name(),
+            1 << halvings);
+        set(node, reliefOf(node).halvedTo(halvings));
+      }
+      watches.values().forEach(watch -> watch.behind = 0);
+    }
+  }
+}
