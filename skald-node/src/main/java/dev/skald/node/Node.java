@@ -16,6 +16,7 @@ import dev.skald.node.backup.RestoringMark;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.HttpServer;
+import dev.skald.node.loop.CoreDivision;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.loop.Sockets;
 import dev.skald.node.loop.Watchdog;
@@ -373,6 +374,8 @@ final class Node {
     Runnable trimmer = chore(new NativeHeapTrimmer(config.memory().total()));
     chores.scheduleWithFixedDelay(
         trimmer, 0, NativeHeapTrimmer.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    chores.scheduleWithFixedDelay(
+        chore(new CoreDivision(reactors)), 0, CoreDivision.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     chores.scheduleWithFixedDelay(chore(() -> FileBudget.apply(server)), 0, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         () -> certificates.warnings(Instant.now()).forEach(LOG::warn), 0, 1, TimeUnit.DAYS);

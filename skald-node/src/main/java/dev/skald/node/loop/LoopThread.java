@@ -42,6 +42,9 @@ public final class LoopThread extends FastThreadLocalThread {
   /** Null unless it is away from its loop. */
   volatile @Nullable Loan loan;
 
+  /** Its id in the kernel, or 0 while that is unknown. */
+  volatile int kernelId;
+
   private final Object interrupts = new Object();
 
   LoopThread(Reactor reactor, Runnable body, String name) {

@@ -2,6 +2,7 @@ package dev.skald.node.loop;
 
 import dev.skald.core.port.SideJob;
 import dev.skald.model.catalog.Address;
+import dev.skald.node.thread.NativeThreads;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -257,6 +258,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private void launch(Job job, Runnable first) {
     Runnable body =
         () -> {
+          ((LoopThread) Thread.currentThread()).kernelId = NativeThreads.current();
           guarded(first);
           while (!stopping) {
             guarded(() -> round(job));

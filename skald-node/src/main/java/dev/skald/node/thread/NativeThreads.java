@@ -6,26 +6,39 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Finds the threads of this process that Java does not show, on Linux. */
-final class NativeThreads {
+/** Finds the kernel's ids of this process's threads, on Linux. Java does not show them all. */
+public final class NativeThreads {
   private static final Path THREADS = Path.of("/proc/self/task");
 
   private NativeThreads() {}
 
-  /** The kernel's ids of those whose names start so. */
-  static List<Integer> named(String prefix) throws IOException {
-    try (Stream<Path> threads = Files.list(THREADS)) {
-      return threads
-          .map(thread -> thread.getFileName().toString())
-          .filter(thread -> nameOf(thread).startsWith(prefix))
-          .map(Integer::valueOf)
-          .toList();
+  /** The caller's id, or 0 where there is none. To the kernel, that too means the caller. */
+  public static int current() {
+    try {
+      return idOf(Files.readSymbolicLink(Path.of("/proc/thread-self")));
+    } catch (IOException notLinux) {
+      return 0;
     }
   }
 
-  private static String nameOf(String thread) {
+  public static List<Integer> all() throws IOException {
+    try (Stream<Path> threads = Files.list(THREADS)) {
+      return threads.map(NativeThreads::idOf).toList();
+    }
+  }
+
+  /** Those whose names start so. */
+  static List<Integer> named(String prefix) throws IOException {
+    return all().stream().filter(thread -> nameOf(thread).startsWith(prefix)).toList();
+  }
+
+  private static int idOf(Path thread) {
+    return Integer.parseInt(thread.getFileName().toString());
+  }
+
+  private static String nameOf(int thread) {
     try {
-      return Files.readString(THREADS.resolve(thread).resolve("comm"));
+      return Files.readString(THREADS.resolve(thread + "/comm"));
     } catch (IOException ended) {
       return "";
     }

@@ -92,7 +92,7 @@ public final class Priorities {
     call("setpriority", PRIO_PROCESS, thread, NICENESS);
   }
 
-  private static void call(String function, Object... arguments) {
+  static void call(String function, Object... arguments) {
     Function.getFunction(Platform.C_LIBRARY_NAME, function, Function.THROW_LAST_ERROR)
         .invokeInt(arguments);
   }

@@ -1,0 +1,87 @@
+package dev.skald.node.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.skald.node.TestLoops;
+import dev.skald.node.thread.Affinity;
+import dev.skald.node.thread.NativeThreads;
+import java.util.BitSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class CoreDivisionTest {
+  private final TestLoops loops = new TestLoops(2).start();
+  private final CoreDivision division = new CoreDivision(loops.all);
+  private final BitSet all = ownCores();
+
+  @BeforeEach
+  void awaitLoops() throws Exception {
+    assumeTrue(all.cardinality() >= 2);
+    assertThat(coresOf(0)).isEqualTo(all).isEqualTo(coresOf(1));
+  }
+
+  @AfterEach
+  void stop() {
+    loops.close();
+  }
+
+  private static BitSet ownCores() {
+    return Affinity.of(NativeThreads.current());
+  }
+
+  private BitSet coresOf(int loop) throws Exception {
+    return loops.all.get(loop).submit(CoreDivisionTest::ownCores).get();
+  }
+
+  @Test
+  void busyLoopsShareNoCoreAndLeaveNoneUnused() throws Exception {
+    division.follow(0.9);
+    BitSet first = coresOf(0);
+    assertThat(first.intersects(coresOf(1))).isFalse();
+    first.or(coresOf(1));
+    assertThat(first).isEqualTo(all).isEqualTo(ownCores());
+  }
+
+  @Test
+  void quietLoopsMayRunAnywhere() throws Exception {
+    division.follow(0.45);
+    assertThat(coresOf(0)).isEqualTo(all);
+    division.follow(0.9);
+    division.follow(0.45);
+    assertThat(coresOf(0)).isNotEqualTo(all);
+    division.follow(0.1);
+    assertThat(coresOf(0)).isEqualTo(all).isEqualTo(coresOf(1));
+  }
+
+  @Test
+  void aThreadThatALoopStartsGetsAllCoresBack() throws Exception {
+    division.follow(0.9);
+    try (ExecutorService pool = Executors.newSingleThreadExecutor()) {
+      BitSet inherited =
+          loops.first().submit(() -> pool.submit(CoreDivisionTest::ownCores).get()).get();
+      assertThat(inherited).isEqualTo(coresOf(0));
+      division.follow(0.9);
+      assertThat(pool.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+      assertThat(coresOf(0)).isEqualTo(inherited);
+    }
+  }
+
+  @Test
+  void loopsFollowTheirNodeToFewerCores() throws Exception {
+    division.follow(0.9);
+    BitSet one = new BitSet();
+    one.set(all.nextSetBit(0));
+    try (ExecutorService chores = Executors.newSingleThreadExecutor()) {
+      chores.submit(() -> Affinity.set(NativeThreads.current(), one)).get();
+      chores.submit(() -> division.follow(0.9)).get();
+    }
+    assertThat(coresOf(0)).isEqualTo(one).isEqualTo(coresOf(1));
+  }
+}
