@@ -48,6 +48,20 @@ Ten planted bugs, `cut-*` and `split-has-no-stamp`, each have a test that catche
 
 `StarvedBackupTest` with `-Dskald.hosts=600` backed up 1,800 simulated shards at its first attempt, under 3,000 checkouts a second, while one host ran for 10 ms in every 150. The restored cluster had 20 writers' writes in order. That is one run, of 16 minutes.
 
+## Order under any clocks
+
+0.5.0's hold kept a client's order whatever the clocks said. The timed cut needs shards' times to be within 30 ms, which fails only if two of one shard's clocks are wrong and the cluster has more nodes than copies.
+We looked for a way to have both, by argument alone. A coordinator can't tell a shard whose clocks are 100 ms fast from one whose request took 100 ms longer and whose answer took that much less. So some shard must wait out a round trip to it.
+
+| option | why not |
+| --- | --- |
+| Widen every shard's 30 ms to the spread that the coordinator measures | That includes the slowest round, which is the global pause again. |
+| Widen it only when the answers prove a spread | It misses any error below the slowest round, so the promise would keep its condition. |
+| Hold until the coordinator releases, for 250 ms at most | It is whole on a quick cluster. But one slow shard then costs all the others 250 ms. |
+| Tell each shard a delay, and have it wait out its own round trip | It is whole with no global pause, and is the one to build if this matters. Each shard needs its own timed exchange, and a change of leader must spoil the attempt again, as it did at 450 hosts. |
+
+`HeldCutTest`'s order case had stopped catching a missing hold, since the simulated coordinator now asks all shards at once. It asks them in turn again, and the planted bug names it as before.
+
 ## Left
 
 A machine that is suspended across the cut for under a second wakes with a ceiling that is too low, and may take a later write into the cut before a peer corrects it. Sagas are not affected.

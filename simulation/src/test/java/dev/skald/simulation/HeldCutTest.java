@@ -15,6 +15,8 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -35,7 +37,7 @@ class HeldCutTest {
           writeInTurn(stage, tapes, 1);
           stage.time.runFor(300);
 
-          Snapshot backup = stage.backUp();
+          Snapshot backup = backUpShardByShard(stage);
 
           Cluster restored = restore(stage, backup);
           List<Integer> marks =
@@ -92,6 +94,24 @@ class HeldCutTest {
 
   private static void play(int shards, Consumer<Stage> script) {
     Stage.playInFormat(Format.oldestWritten(), shards, script);
+  }
+
+  /** Asking all at once would leave a client no time to write between two shards' cuts. */
+  private static Snapshot backUpShardByShard(Stage stage) {
+    try {
+      return new Snapshot.Taker(stage.cluster) {
+        @Override
+        public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+          List<Backup.Reached> answers = new ArrayList<>();
+          for (Request.OfCut request : requests) {
+            answers.addAll(super.ask(List.of(request)));
+          }
+          return answers;
+        }
+      }.take();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Cluster restore(Stage stage, Snapshot backup) {
