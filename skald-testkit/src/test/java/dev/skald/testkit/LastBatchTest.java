@@ -62,14 +62,14 @@ class LastBatchTest {
         copies,
         moment -> {
           List<String> answered = new ArrayList<>();
-          for (int i = 0; i < 20 + moment; i++) {
+          for (int i = 0; i < 200; i++) {
             String id = "o" + i;
-            leader.submit(List.of(start(id)), answers -> answered.add(id));
-            time.runFor(1);
+            time.afterMicros(
+                100L * i, () -> leader.submit(List.of(start(id)), answers -> answered.add(id)));
           }
+          time.runFor(10 + moment / 2);
           Network.Trap loss =
               cluster.network().trap(frame -> isFromLeader(frame.from(), frame.to()));
-          leader.submit(List.of(start("unanswered")), answers -> {});
           time.runFor(50);
           List<String> begun = List.copyOf(answered);
           long stoppedAt = time.trueMillis();
