@@ -26,8 +26,13 @@ final class WarmUp {
 
   private static final Duration LOAD_SAMPLE = Duration.ofMillis(250);
 
-  /** Cold code copes with shards that together log less than this in a sample. */
-  private static final int BUSY_BYTES = 512 << 10;
+  private static final int CORES = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  /**
+   * Cold code copes with shards that together log less than this in a sample. With few cores it
+   * copes with far less, since the compilers take theirs from the loops.
+   */
+  private static final int BUSY_BYTES = (8 << 10) * CORES * CORES * CORES;
 
   private static final Duration COMPILER_SAMPLE = Duration.ofSeconds(1);
 

@@ -143,7 +143,7 @@ final class LeaderPlacement {
       }
     } else if (now >= restUntil
         && reasonToClaim(spec, leader, own) != null
-        && env.claims().mayClaim(own.load(), env.shares().leaders(), now)) {
+        && env.claims().mayClaim(env.load().now(), env.shares().leaders(), now)) {
       // A new leader must first unpack, on its loop, every batch since its last checkpoint.
       preparing = true;
       checkpoints.hurry();
