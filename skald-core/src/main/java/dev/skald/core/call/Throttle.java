@@ -68,6 +68,7 @@ final class Throttle {
 
   private final Context context;
   private final ServiceAdmission admission;
+  private final OldCalls old;
   private final Map<String, Window> actionWindows = new LinkedHashMap<>();
   private final Map<String, Window> undoWindows = new LinkedHashMap<>();
   private final Map<CallLine, Window> heldWindows = new HashMap<>();
@@ -135,6 +136,7 @@ final class Throttle {
     pacer =
         new Pacer(
             calls.inheritedPace(), context.time.idleMillis(), share, phase, permits != null, now);
+    old = new OldCalls(context, calls);
     admission = new ServiceAdmission(calls, perSecond * share, pacer.pace(), now);
   }
 
@@ -185,6 +187,7 @@ final class Throttle {
   /** With a slow service, the line's window would take too many round trips to grow by itself. */
   private void holdBack(Call call, long due, long now) {
     Key row = calls.add(CallQueue.heldBack(call), due, call);
+    old.joined(calls.lineOf(row));
     Window usual = windowOf(call);
     if (!usual.troubled(now)) {
       windowOf(calls.lineOf(row)).widenTo((int) (HELD_WIDTH * usual.inFlight()));
@@ -302,6 +305,7 @@ final class Throttle {
     calls.spillWaiting();
     ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
     admission.advance(now, pacer.pace(), step -> windowOf(step).troubled(now), millisLeft);
+    old.review(now, millisLeft);
     admission.setRetryLeft(reviewRetries(now, millisLeft), now);
   }
 
@@ -413,7 +417,11 @@ final class Throttle {
       for (int at = 0; at < lines.size(); at++) {
         CallLine line = lines.get(at);
         Key row = calls.firstDue(line);
-        if (row != null && windowOf(line).room(now) > 0 && mayRisk(queue, windowOf(line))) {
+        if (row != null
+            && windowOf(line).room(now) > 0
+            && mayRisk(queue, windowOf(line))
+            && (old.mayGo(line, now) || admission.pressed(inFlight))) {
+          old.went(line, now);
           lines.add(lines.remove(at));
           Slot slot = calls.slotOf(row);
           return new Choice(this, queue, slot, calls.get(slot), windowOf(line));

@@ -22,12 +22,19 @@ public final class CutReader {
     this.workerOfShard = workerOfShard;
   }
 
+  /** Completes once the node's pace lets a backup move so many more bytes. */
+  public CompletableFuture<Boolean> awaitPace(int shard, int bytes) {
+    CompletableFuture<Boolean> paced = new CompletableFuture<>();
+    workerOfShard.apply(shard).whenPaced(bytes, () -> paced.complete(true));
+    return paced;
+  }
+
   /** Empty while the cut is still being saved. */
   public CompletableFuture<Optional<ShardCut>> describe(int shard, long number) {
     return ask(shard, number, (cut, answer) -> answer.complete(cut.description()));
   }
 
-  /** Up to {@code length} bytes of one of the cut's files. */
+  /** Up to {@code length} bytes of one of the cut's files, at the node's pace. */
   public CompletableFuture<byte[]> read(int shard, long number, int part, long offset, int length) {
     return ask(
         shard,
@@ -42,7 +49,9 @@ public final class CutReader {
                     answer.completeExceptionally(
                         new IOException("That part of the cut can't be read"));
                   } else {
-                    answer.complete(bytes);
+                    workerOfShard
+                        .apply(shard)
+                        .whenPaced(bytes.length, () -> answer.complete(bytes));
                   }
                 }));
   }

@@ -285,6 +285,19 @@ public final class Worker {
     loop.execute(task);
   }
 
+  /** Runs {@code task} on this loop, once the node may copy so many more bytes. From any thread. */
+  void whenPaced(int bytes, Runnable task) {
+    loop.execute(
+        () -> {
+          long wait = env.load().copying.book(bytes, loop.millis());
+          if (wait == 0) {
+            task.run();
+          } else {
+            loop.schedule(wait, task);
+          }
+        });
+  }
+
   void requestsLost(int node) {
     gateway().suspect(node);
   }

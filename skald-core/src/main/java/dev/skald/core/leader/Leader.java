@@ -138,7 +138,7 @@ public final class Leader {
             task(WorkClass.NEW, dispatcher.watchers::hasWork, dispatcher.watchers::run),
             task(WorkClass.BULK, this::hasBulkEvents, () -> inbox.drain(Lane.EVENTS, handler)),
             bulkThatSends(sagas::anyTimerDue, sagas::runTimers),
-            bulkThatSends(objects::anyScheduleDue, objects::fireSchedules),
+            schedules(),
             bulkThatSends(sagas::anyTimerAside, sagas::runTimersAside),
             bulkThatSends(objects::anyScheduleAside, objects::fireSchedulesAside),
             bulkThatSends(objects::anyEventDue, objects::runParkedEvents),
@@ -178,9 +178,25 @@ public final class Leader {
   }
 
   private Task bulkThatSends(BooleanSupplier hasWork, Runnable work) {
+    BulkSender sender = bulkSender(hasWork, work);
+    return task(WorkClass.BULK, sender::ready, sender::run);
+  }
+
+  private BulkSender bulkSender(BooleanSupplier hasWork, Runnable work) {
     BulkSender sender = new BulkSender(outbox, onceSplit(hasWork), work);
     bulkSenders.add(sender);
-    return task(WorkClass.BULK, sender::ready, sender::run);
+    return sender;
+  }
+
+  private Task schedules() {
+    BulkSender sender = bulkSender(objects::anyScheduleDue, objects::fireSchedules);
+    return new LeaderTask(
+        context, stoppages, ++lastTask, WorkClass.BULK, sender::ready, sender::run) {
+      @Override
+      public boolean overdue() {
+        return objects.schedulesOverdue();
+      }
+    };
   }
 
   private Task messages(WorkClass workClass, Lane lane) {

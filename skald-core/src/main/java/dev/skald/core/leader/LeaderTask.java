@@ -7,7 +7,7 @@ import dev.skald.core.state.UnreadableRowException;
 import java.util.function.BooleanSupplier;
 
 /** One of a leader's queues. Its {@code work} goes on for as long as {@link Context#hasRoom}. */
-final class LeaderTask extends Task {
+class LeaderTask extends Task {
   private final Context context;
   private final BooleanSupplier hasWork;
   private final Runnable work;

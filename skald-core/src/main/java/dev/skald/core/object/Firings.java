@@ -51,6 +51,11 @@ final class Firings {
   /** A firing that is this late is part of a backlog. */
   private static final long BACKLOG_MILLIS = 1000;
 
+  // Schedules that are this late get more of a full loop. Once they are far later, that has not
+  // helped, and new work must not be kept out for good.
+  private static final long OVERDUE_MILLIS = 10_000;
+  private static final long HOPELESS_MILLIS = 60_000;
+
   private static final Result OVER = new Result.Over();
 
   private final TurnContext context;
@@ -63,6 +68,8 @@ final class Firings {
 
   /** How many more firings have had their objects read. */
   private int readAhead;
+
+  private boolean overdue;
 
   Firings(
       TurnContext context,
@@ -89,6 +96,10 @@ final class Firings {
         fireFirst();
       }
     }
+  }
+
+  boolean overdue() {
+    return overdue;
   }
 
   /** Fires those that send to a slow receiver. */
@@ -311,7 +322,10 @@ final class Firings {
         schedule,
         recurrence == null ? null : schedule.after(recurrence, occurrence, context.passed()));
     context.count(Counters.Count.SCHEDULES_FIRED);
-    if (context.passed() - occurrence > BACKLOG_MILLIS) {
+    long late = context.passed() - occurrence;
+    // An interval that can't keep up earns no more time.
+    overdue = late >= OVERDUE_MILLIS && late < HOPELESS_MILLIS && !schedule.isRequeued();
+    if (late > BACKLOG_MILLIS) {
       context.counters.discountTurn();
     }
   }

@@ -184,6 +184,11 @@ public final class ObjectEngine {
     return schedules.anyDue();
   }
 
+  /** Whether the last to fire was so late that schedules should no longer wait for spare time. */
+  public boolean schedulesOverdue() {
+    return firings.overdue();
+  }
+
   public boolean anyScheduleAside() {
     return !schedules.aside().isEmpty();
   }

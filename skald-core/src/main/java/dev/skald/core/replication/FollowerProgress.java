@@ -30,16 +30,16 @@ final class FollowerProgress {
   private static final long GATHER_MILLIS = 20;
 
   /**
-   * A follower that lags is sent the log at this many times the rate at which that grows. At full
-   * speed it would take the loop, the disk and the link from live work.
+   * However congested the node is, a follower that lags is sent the log at this many times the rate
+   * at which that grows.
    */
   private static final int CATCH_UP_FACTOR = 2;
 
-  /**
-   * It may be sent this much from the disk in a tick, however slowly the log grows. An idle log
-   * sets no limit.
-   */
-  private static final int LEAST_READ_BYTES = 512 << 10;
+  /** Beyond that it is sent pieces of this size, one at a time and at the node's pace. */
+  private static final int PIECE_BYTES = 1 << 20;
+
+  /** Entries must be applied, so they cost a follower this many times what a file's bytes do. */
+  private static final int ENTRY_WEIGHT = 3;
 
   /** What the leader is doing for the follower. It sends heartbeats in each. */
   enum State {
@@ -112,8 +112,11 @@ final class FollowerProgress {
   private long entriesSentAt;
   private long sentAt;
 
-  /** How many more bytes may be read from the disk for it before the next tick. */
-  private long readable = LEAST_READ_BYTES;
+  /** How many more bytes it is owed from the disk before the next tick, whatever the pace. */
+  private long readable;
+
+  /** Whether the log has not grown for a tick, so that old entries may fill the window. */
+  private boolean idle;
 
   /**
    * Begins with the last entry, which is the first of the term.
@@ -282,8 +285,8 @@ final class FollowerProgress {
 
   /** Takes how many bytes the leader has proposed since the last tick. */
   void tick(long proposed) {
-    readable =
-        proposed == 0 ? Long.MAX_VALUE : Math.max(LEAST_READ_BYTES, CATCH_UP_FACTOR * proposed);
+    readable = CATCH_UP_FACTOR * proposed;
+    idle = proposed == 0;
     if (state == State.BACKING_OFF) {
       state = state.become(State.REPLICATING);
     } else if (snapshot != null && !snapshot.tick()) {
@@ -346,15 +349,31 @@ final class FollowerProgress {
     while (next <= last && inflights.hasRoom() && takesEntries()) {
       if (cache.holds(next)) {
         append(encoder.fromCache(next, last, inflights.lastRound()));
-      } else if (readable > 0 && contact.heardWithin(Timing.LEADER_TIMEOUT)) {
-        long from = next;
-        state = state.become(State.READING);
-        int bytes = (int) Math.min(readable, AppendEncoder.MAX_BYTES);
-        context.read(from, bytes, entries -> sendRead(from, entries));
+      } else if ((readable > 0 || idle || inflights.hasNoAppends())
+          && contact.heardWithin(Timing.LEADER_TIMEOUT)) {
+        read(next);
       } else {
         return;
       }
     }
+  }
+
+  private void read(long from) {
+    state = state.become(State.READING);
+    if (readable > 0) {
+      int bytes = (int) Math.min(readable, AppendEncoder.MAX_BYTES);
+      context.read(from, bytes, entries -> sendRead(from, entries));
+    } else {
+      context.read(
+          from,
+          idle ? AppendEncoder.MAX_BYTES : PIECE_BYTES,
+          entries ->
+              context.whenPaced(ENTRY_WEIGHT * sizeOf(entries), () -> sendRead(from, entries)));
+    }
+  }
+
+  private static int sizeOf(List<Log.Entry> entries) {
+    return entries.stream().mapToInt(entry -> entry.payload().length).sum();
   }
 
   /** Replies during the read may have changed what the follower needs. */
@@ -369,7 +388,7 @@ final class FollowerProgress {
       return;
     }
     state = state.become(State.REPLICATING);
-    entries.forEach(entry -> readable -= entry.payload().length);
+    readable -= sizeOf(entries);
     long last = lastToSend();
     if (from == next && from <= last) {
       append(encoder.fromDisk(entries, last));

@@ -70,6 +70,10 @@ final class Inflights {
     return round <= staleRound;
   }
 
+  boolean hasNoAppends() {
+    return appends == 0;
+  }
+
   boolean hasRoom() {
     return appends < WINDOW;
   }

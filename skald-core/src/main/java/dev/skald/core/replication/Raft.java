@@ -192,7 +192,13 @@ final class Raft {
       if (!refused) {
         witness.took(from, request, committedBefore);
       }
-      log.gate.send(from, new AppendAccepted(term(), request.round(), match, following.readiness));
+      RaftMessage answer = new AppendAccepted(term(), request.round(), match, following.readiness);
+      if (context.learner && match < request.committed() && context.yielding()) {
+        // Nothing waits for a learner, and its leader then sends little more than it must.
+        context.after(Timing.TICK, () -> log.gate.send(from, answer));
+      } else {
+        log.gate.send(from, answer);
+      }
     } else {
       long hint = log.hint(request.previous());
       log.gate.send(from, new AppendRejected(term(), request.round(), hint));

@@ -243,6 +243,11 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public long syncDelayMillis() {
+    return raft == null ? 0 : raft.log.gate.waitedMillis();
+  }
+
+  @Override
   public boolean fetching() {
     return snapshots.installingOnTime() || snapshots.flowing();
   }

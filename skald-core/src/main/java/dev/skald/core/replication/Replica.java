@@ -3,6 +3,7 @@ package dev.skald.core.replication;
 import dev.skald.core.memory.Budgets;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Position;
+import dev.skald.core.scheduler.Pace;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
@@ -108,6 +109,9 @@ public interface Replica {
       return false;
     }
 
+    /** Its node's, which snapshots and old entries wait for. */
+    Pace copyingPace();
+
     /** Whether to begin fetching a snapshot now. If not, it is offered again. */
     boolean mayFetch();
 
@@ -208,6 +212,9 @@ public interface Replica {
 
   /** Whether it is behind, or has failed to keep up with the commits that it has heard of. */
   boolean trailing();
+
+  /** How long its oldest write that is not yet durable has waited. */
+  long syncDelayMillis();
 
   /** Whether a snapshot is arriving or being installed, and has not stalled. */
   boolean fetching();

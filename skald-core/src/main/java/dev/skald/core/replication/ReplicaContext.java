@@ -7,6 +7,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
+import dev.skald.core.scheduler.Pace;
 import dev.skald.model.wire.Output;
 import java.util.List;
 import java.util.OptionalLong;
@@ -101,6 +102,21 @@ final class ReplicaContext {
   /** Has {@code task} {@linkplain #handle handled} after a delay. */
   void after(long millis, Runnable task) {
     loop.schedule(millis, () -> handle(task));
+  }
+
+  /** Runs {@code task}, which copies so many bytes, as soon as the node's pace lets it. */
+  void whenPaced(int bytes, Runnable task) {
+    long wait = owner.copyingPace().book(bytes, now());
+    if (wait == 0) {
+      task.run();
+    } else {
+      after(wait, task);
+    }
+  }
+
+  /** See {@link Pace#yielding}. */
+  boolean yielding() {
+    return owner.copyingPace().yielding();
   }
 
   /**

@@ -15,15 +15,15 @@ final class SnapshotReceiver {
   /** The most chunks that are asked for and not yet written. */
   private static final int WINDOW = 4;
 
-  /** With 256 KB chunks and ten ticks a second, 120 MB/s. */
-  private static final int CHUNKS_PER_TICK = 48;
-
   private static final long RETRY_MILLIS = 300;
 
   private static final class Slot {
     final Pull pull;
     final int length;
     byte @Nullable [] bytes;
+
+    /** Whether the node's pace has let it be asked for. */
+    boolean due;
 
     Slot(Pull pull, int length) {
       this.pull = pull;
@@ -47,7 +47,6 @@ final class SnapshotReceiver {
   private int part;
   private long offset;
   private int writes;
-  private int allowance = CHUNKS_PER_TICK;
   private long received;
   private long progressAt;
   private long retriedAt;
@@ -113,16 +112,12 @@ final class SnapshotReceiver {
       retriedAt = now;
       slots.forEach(this::ask);
     }
-    allowance = CHUNKS_PER_TICK;
     advance();
   }
 
   /** Asks for more, and writes what has arrived in order. */
   void advance() {
-    while (pulling
-        && part < offer.parts().size()
-        && slots.size() + writes < WINDOW
-        && allowance > 0) {
+    while (pulling && part < offer.parts().size() && slots.size() + writes < WINDOW) {
       askForNext();
     }
     while (pulling && !slots.isEmpty()) {
@@ -158,17 +153,21 @@ final class SnapshotReceiver {
             new Pull(offer.term(), offer.id(), part, offset),
             SnapshotSender.chunkLength(current, offset));
     slots.add(slot);
-    allowance--;
     offset += slot.length;
     if (offset == current.size()) {
       part++;
       offset = 0;
     }
-    ask(slot);
+    context.whenPaced(
+        slot.length,
+        () -> {
+          slot.due = true;
+          ask(slot);
+        });
   }
 
   private void ask(Slot slot) {
-    if (slot.bytes == null) {
+    if (pulling && slot.due && slot.bytes == null) {
       context.send(peer, slot.pull);
     }
   }

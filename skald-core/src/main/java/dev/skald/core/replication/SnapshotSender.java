@@ -6,7 +6,9 @@ import dev.skald.core.replication.RaftMessage.Chunk;
 import dev.skald.core.replication.RaftMessage.Offer;
 import dev.skald.core.replication.RaftMessage.Pull;
 import dev.skald.model.wire.MalformedException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Offers the store's latest checkpoint to one follower, and serves the chunks that it pulls. */
@@ -26,9 +28,12 @@ final class SnapshotSender {
   private final int peer;
   private final int term;
   private final long id;
+
+  /** The pulls that wait for the node's pace or for its disk, and so need no repeating. */
+  private final Set<Pull> reads = new HashSet<>();
+
   private Store.@Nullable Export export;
   private long activeAt;
-  private int reads;
   private boolean pulled;
   private boolean closed;
 
@@ -68,7 +73,7 @@ final class SnapshotSender {
   /** Repeats an offer that may have been lost. Returns false once it has given up. */
   boolean tick() {
     long idle = context.now() - activeAt;
-    if (export != null && idle >= (reads > 0 ? READ_MILLIS : IDLE_MILLIS)) {
+    if (export != null && idle >= (reads.isEmpty() ? IDLE_MILLIS : READ_MILLIS)) {
       close();
     } else if (export != null && idle >= Timing.TICK) {
       offer(export);
@@ -83,7 +88,7 @@ final class SnapshotSender {
 
   void serve(Pull pull) {
     pulled = true;
-    if (export == null || pull.id() != id || reads == MAX_READS) {
+    if (export == null || pull.id() != id || reads.size() == MAX_READS) {
       return;
     }
     List<Store.Part> parts = export.parts();
@@ -91,13 +96,22 @@ final class SnapshotSender {
       throw new MalformedException("a pull is outside the snapshot");
     }
     activeAt = context.now();
-    reads++;
+    if (reads.add(pull)) {
+      int length = chunkLength(parts.get(pull.part()), pull.offset());
+      context.whenPaced(length, () -> read(pull, length));
+    }
+  }
+
+  private void read(Pull pull, int length) {
+    if (export == null) {
+      return;
+    }
     export.read(
         pull.part(),
         pull.offset(),
-        chunkLength(parts.get(pull.part()), pull.offset()),
+        length,
         bytes -> {
-          reads--;
+          reads.remove(pull);
           activeAt = context.now();
           if (bytes == null) {
             close();

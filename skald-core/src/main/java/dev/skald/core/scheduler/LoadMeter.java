@@ -8,7 +8,11 @@ public final class LoadMeter {
   /** No one tick weighs more, however late it is, so that a single pause is not congestion. */
   private static final double MOST_WEIGHT = 0.2;
 
+  /** A sound disk syncs in far less, and the loop may take half of this to notice. */
+  private static final long SLOW_SYNC_MILLIS = 2 * Load.QUEUEING_MILLIS;
+
   private volatile Load load = Load.IDLE;
+  private volatile double slowSyncs;
   private boolean begun;
   private long observedAt;
   private long busyBefore;
@@ -35,6 +39,17 @@ public final class LoadMeter {
     begun = true;
     observedAt = nanos;
     busyBefore = busyNanos;
+  }
+
+  /** Call it at each tick, with how long the oldest write to the log has awaited its sync. */
+  public void observeDisk(long tickMillis, long waitMillis) {
+    double slow = waitMillis > SLOW_SYNC_MILLIS ? 1 : 0;
+    double before = slowSyncs;
+    slowSyncs = before + tickMillis * 1e6 / MEMORY_NANOS * (slow - before);
+  }
+
+  double slowSyncs() {
+    return slowSyncs;
   }
 
   public Load load() {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * turn costs, or on how often a shard commits.
  *
  * <p>Bulk work stands apart. It runs when nothing else is ready, or when it is owed its floor, and
- * each of its tasks has at most one slice in a round.
+ * each of its tasks has at most one slice in a round. The floor of a task that is overdue is half
+ * of the loop's time, in as many slices as that takes.
  *
  * <p>The loop works in rounds, and reads its sockets between them. A commit takes several rounds,
  * so a round's turns are cut off after a short time however much is waiting.
@@ -39,8 +40,11 @@ public final class Scheduler {
 
   private static final int MOST_PEERS = 16;
 
-  /** Bulk work gets at least one part for every so many that live work takes. */
+  /** Bulk work gets at least one part for every so many that the rest takes, sockets included. */
   private static final int LIVE_PARTS = 19;
+
+  /** It saves up what it earns in 20 ms, since a commit takes the loop's time in such lumps. */
+  private static final long MOST_OWED_NANOS = 20_000_000 / LIVE_PARTS;
 
   /** A task in this round, and who must hear if its shard's store proves damaged. */
   private static final class Entry {
@@ -114,13 +118,18 @@ public final class Scheduler {
     // With nothing left the loop may have slept, and that gap is no measure of its speed.
     roundNanos = Math.max(ROUND_NANOS, workLeft ? earnedBy(now - endedAt) : 0);
     long end = now + roundNanos;
+    owe(workLeft ? now - endedAt : 0);
     workLeft = false;
     for (Entry next; (next = choose()) != null; ) {
       if (now - end >= 0) {
         workLeft = true;
         break;
       }
+      // Otherwise a loop that is flooded through its sockets would leave overdue work no time.
+      boolean lengthens = isFurtherBulk(next);
+      long began = now;
       now = runSlice(next, now);
+      end += lengthens ? now - began : 0;
     }
     endedAt = now;
     return workLeft;
@@ -134,6 +143,7 @@ public final class Scheduler {
   /** The ready task that is owed the most time. Of equals, it is the one of the earliest class. */
   private @Nullable Entry choose() {
     Entry best = null;
+    Entry urgent = null;
     Task bestTask = null;
     for (int i = 0; i < offered; i++) {
       Entry entry = entries.get(i);
@@ -146,7 +156,7 @@ public final class Scheduler {
         entry.task = task.isBulk() ? null : entry.task;
         continue;
       }
-      if (entry.hadSlice && task.isBulk()) {
+      if (entry.hadSlice && task.isBulk() && !(owedToBulk >= 0 && task.overdue())) {
         workLeft = true;
         continue;
       }
@@ -158,8 +168,14 @@ public final class Scheduler {
         best = entry;
         bestTask = task;
       }
+      urgent = task.workClass() == WorkClass.URGENT ? entry : urgent;
     }
-    return best;
+    // Overdue work has its further slices only while nothing urgent waits.
+    return best != null && isFurtherBulk(best) && urgent != null ? urgent : best;
+  }
+
+  private static boolean isFurtherBulk(Entry entry) {
+    return entry.hadSlice && entry.task != null && entry.task.isBulk();
   }
 
   private boolean comesFirst(Task task, Task other) {
@@ -201,12 +217,18 @@ public final class Scheduler {
     if (task.isBulk()) {
       task.virtualTime = ++bulkSlices;
       bulkNanos += nanos;
-      owedToBulk = owedToBulk >= 0 ? -nanos : owedToBulk; // Spare time is free.
+      if (owedToBulk >= 0) { // Spare time is free.
+        owedToBulk -= task.overdue() ? nanos / LIVE_PARTS : nanos;
+      }
     } else {
       virtualTime = task.virtualTime;
       task.virtualTime += 1 + nanos / task.workClass().weight;
-      owedToBulk += nanos / LIVE_PARTS;
+      owe(nanos);
     }
+  }
+
+  private void owe(long liveNanos) {
+    owedToBulk = Math.min(owedToBulk + liveNanos / LIVE_PARTS, MOST_OWED_NANOS);
   }
 
   private void withdraw(Entry damaged, DamagedException damage) {

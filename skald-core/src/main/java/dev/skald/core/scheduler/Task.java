@@ -22,6 +22,11 @@ public abstract class Task {
     return workClass == WorkClass.BULK;
   }
 
+  /** For bulk work, whether it has been left so long that it is owed half of the loop's time. */
+  public boolean overdue() {
+    return false;
+  }
+
   /** Whether {@link #run} would do anything now. It is asked often, so it must be cheap. */
   public abstract boolean ready();
 

@@ -41,6 +41,9 @@ final class Archiver {
 
   private boolean reading;
 
+  /** What has been committed during reads, and not yet made up for. */
+  private long grownBytes;
+
   /**
    * Make it before the leader's first batch is sealed.
    *
@@ -59,6 +62,8 @@ final class Archiver {
   void applied(long index, byte[] payload) {
     if (segmenter != null && index == segmenter.next() && queue.hasRoom()) {
       segmenter.take(payload);
+    } else if (reading) {
+      grownBytes += payload.length;
     }
   }
 
@@ -132,7 +137,21 @@ final class Archiver {
       long from = segmenter.next();
       long committed = state.applied(); // Later entries may be replaced before they are applied.
       reading = true;
-      log.read(from, READ_BYTES, entries -> take(from, committed, entries));
+      log.read(from, READ_BYTES, entries -> takeWhenPaced(from, committed, entries));
+    }
+  }
+
+  /** It reads at the node's pace, on top of the rate at which the log grows. */
+  private void takeWhenPaced(long from, long committed, List<Log.Entry> entries) {
+    long bytes = entries.stream().mapToLong(entry -> entry.payload().length).sum();
+    long owed = Math.min(bytes, grownBytes);
+    grownBytes -= owed;
+    long wait =
+        owed == bytes ? 0 : context.env.load().copying.book(bytes - owed, context.loop.millis());
+    if (wait == 0) {
+      take(from, committed, entries);
+    } else {
+      context.loop.schedule(wait, () -> take(from, committed, entries));
     }
   }
 

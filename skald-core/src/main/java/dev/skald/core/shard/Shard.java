@@ -30,6 +30,7 @@ import dev.skald.core.replication.RaftReplica;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.OpenRequests;
+import dev.skald.core.scheduler.Pace;
 import dev.skald.core.scheduler.Scheduler;
 import dev.skald.core.shard.Proposer.Speculation;
 import dev.skald.core.state.BatchDates;
@@ -531,6 +532,11 @@ final class Shard implements Replica.Owner {
   @Override
   public boolean cold() {
     return env.rejoinPacer().cold();
+  }
+
+  @Override
+  public Pace copyingPace() {
+    return env.load().copying;
   }
 
   @Override

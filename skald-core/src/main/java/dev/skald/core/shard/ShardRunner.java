@@ -225,11 +225,14 @@ public final class ShardRunner {
     long now = loop.millis();
     long wait = now - tickedAt - Leaders.TICK_MILLIS;
     tickedAt = now;
+    long syncWait = 0;
     long turns = 0;
     for (ShardSupervisor supervisor : replicas.all()) {
       wait = Math.max(wait, supervisor.queueDelayMillis());
       turns += supervisor.turnsLed();
+      syncWait = Math.max(syncWait, supervisor.syncDelayMillis());
     }
+    meter.observeDisk(Leaders.TICK_MILLIS, syncWait);
     meter.observe(loop.nanos(), loop.busyNanos() - scheduler.bulkNanos(), wait);
     uncongestedAt = meter.load().congested() ? uncongestedAt : now;
     return new Burden(meter.load(), turns, now - uncongestedAt);

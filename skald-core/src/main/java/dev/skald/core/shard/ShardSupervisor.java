@@ -245,6 +245,10 @@ final class ShardSupervisor {
     return shard != null && shard.leads() ? counters.load() : 0;
   }
 
+  long syncDelayMillis() {
+    return shard == null ? 0 : shard.replica().syncDelayMillis();
+  }
+
   long queueDelayMillis() {
     return shard == null ? 0 : shard.queueDelayMillis();
   }

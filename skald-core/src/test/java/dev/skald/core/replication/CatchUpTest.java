@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.replication.RaftMessage.AppendAccepted;
 import dev.skald.core.replication.RaftMessage.AppendRejected;
 import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.scheduler.LoadMeter;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CatchUpTest {
   private final Group group = Group.started(1);
@@ -26,7 +29,8 @@ class CatchUpTest {
   }
 
   @Test
-  void catchingUpFromTheDiskIsPacedWhileTheLeaderHasWork() {
+  void catchingUpFromTheDiskIsPacedWhileTheLeaderIsCongested() {
+    congest(0);
     group.isolate(2);
     group.commit(10_000, 1000);
     commitFor(300);
@@ -36,6 +40,46 @@ class CatchUpTest {
     assertThat(group.run(2).log.lastIndex()).isBetween(1000L, 5000L);
     commitFor(2500);
     assertThat(group.run(2).log.lastIndex()).isGreaterThan(10_000);
+  }
+
+  @Test
+  void aCongestedLeaderStillSendsTheLogFasterThanItGrows() {
+    congest(0);
+    group.isolate(2);
+    group.commit(100, 100_000);
+    group.heal();
+
+    for (int i = 0; i < 100; i++) {
+      group.commit(1, 100_000);
+      group.pass(10);
+    }
+
+    assertThat(group.run(2).log.lastIndex()).isGreaterThan(190);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 500", "0, 1500, 2500", "2, 1500, 2500"})
+  void aSnapshotSlowsToTheFloorIfEitherEndIsCongested(int node, long leastMillis, long mostMillis) {
+    congest(node);
+    group.snapshotBytes = 32 << 20;
+    group.checkpointEvery = 500;
+    group.retainedEntries = 0;
+    group.pinnedEntries = 0;
+    group.isolate(2);
+    group.commit(600, 8);
+    group.heal();
+    long began = group.micros();
+
+    group.await(5000, group::level);
+
+    assertThat(group.restores).isOne();
+    assertThat((group.micros() - began) / 1000).isBetween(leastMillis, mostMillis);
+  }
+
+  /** Its syncs have lately been slow, and nothing tells it otherwise. */
+  private void congest(int node) {
+    LoadMeter meter = group.run(node).load.newMeter();
+    IntStream.range(0, 50).forEach(tick -> meter.observeDisk(20, 100));
   }
 
   @Test

@@ -5,6 +5,8 @@ import dev.skald.api.Service;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.SideJob;
+import dev.skald.core.scheduler.HostLoad;
+import dev.skald.core.scheduler.Pace;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
 import java.util.ArrayDeque;
@@ -23,6 +25,7 @@ final class Run implements Loop, Replica.Owner {
   final MemoryLog log;
   final MemoryStore store;
   final RaftReplica replica;
+  final HostLoad load = new HostLoad();
   Position applied;
   int term;
   int leadingTerm;
@@ -92,6 +95,11 @@ final class Run implements Loop, Replica.Owner {
     diskFreeAt = Math.max(diskFreeAt + 1, group.micros() + group.diskMicros(machine));
     diskWork.add(task);
     group.at(diskFreeAt, () -> run(() -> diskWork.remove().run()));
+  }
+
+  @Override
+  public Pace copyingPace() {
+    return load.copying;
   }
 
   @Override

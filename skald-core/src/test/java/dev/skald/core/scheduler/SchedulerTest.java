@@ -2,6 +2,7 @@ package dev.skald.core.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.skald.core.port.DamagedException;
 import java.util.ArrayList;
@@ -73,6 +74,39 @@ class SchedulerTest {
 
     assertThat(timeOuts.spent / (double) nanos).isCloseTo(0.025, within(0.002));
     assertThat(schedules.spent / (double) nanos).isCloseTo(0.025, within(0.002));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0.05", "true, 0.5"})
+  void theFloorIsAShareOfAllTheLoopsTime(boolean overdue, double share) {
+    Turns starts = endless(WorkClass.NEW, 10_000);
+    Turns schedules = schedules(overdue);
+
+    for (int i = 0; i < 1000; i++) {
+      rounds(1, schedules, starts);
+      nanos += 500_000;
+    }
+
+    assertThat(schedules.spent / (double) nanos).isCloseTo(share, withinPercentage(10));
+  }
+
+  @Test
+  void overdueWorkHasOneSliceAtMostAheadOfAnUndo() {
+    Turns undos = endless(WorkClass.URGENT, 10_000);
+    Turns schedules = schedules(true);
+
+    rounds(1000, schedules, undos);
+
+    assertThat(undos.spent).isGreaterThan(nanos * 7 / 10);
+  }
+
+  private Turns schedules(boolean overdue) {
+    return new Turns(WorkClass.BULK, 10_000, Long.MAX_VALUE) {
+      @Override
+      public boolean overdue() {
+        return overdue;
+      }
+    };
   }
 
   @Test

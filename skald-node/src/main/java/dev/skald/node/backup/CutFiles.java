@@ -32,11 +32,6 @@ public final class CutFiles {
     default boolean hasLost(ShardCut cut) {
       return false;
     }
-
-    /** How long to leave the node alone after a read that took so long. */
-    default long restNanos(long tookNanos) {
-      return 0;
-    }
   }
 
   /** Puts a cut's parts in a backup, and gives their names there. */
@@ -125,10 +120,7 @@ public final class CutFiles {
   private byte[] read(ShardCut cut, int part, long offset, int most) throws IOException {
     int length = (int) Math.min(most, cut.parts().get(part).size() - offset);
     pace(length);
-    long began = System.nanoTime();
     byte[] bytes = source.read(cut, part, offset, length);
-    long ended = System.nanoTime();
-    nextReadAt = Math.max(nextReadAt, ended + source.restNanos(ended - began));
     if (bytes.length != length) {
       throw new IOException(
           "A file of shard " + cut.shard() + " is shorter than it was said to be");

@@ -9,10 +9,8 @@ import java.util.function.Consumer;
 
 /** One node's part in a backup: it uploads those files of its own cuts that the bucket lacks. */
 final class Upload {
-  private static final int RESTS_A_READ = 10;
-
-  /** So that a backup ends even on a node that is always busy. */
-  private static final long LONGEST_REST_NANOS = 100_000_000;
+  /** Hashing, encrypting and uploading a byte cost about this many times what reading it does. */
+  private static final int UPLOAD_WEIGHT = 3;
 
   record Order(
       String id,
@@ -25,6 +23,7 @@ final class Upload {
 
   private final Order order;
   private final BackupBucket bucket;
+  private final CutReader reader;
   private final CutFiles files;
   private final Consumer<String> note;
   private long copiedBytes;
@@ -33,6 +32,7 @@ final class Upload {
     this.note = note;
     this.order = order;
     this.bucket = bucket;
+    this.reader = reader;
     files = new CutFiles(new OwnCuts(reader), order.cuts(), order.rate());
   }
 
@@ -60,17 +60,25 @@ final class Upload {
         files.hashOf(cut, part),
         cut.number(),
         order.shareable(),
-        bytes -> files.pace(bytes.length),
+        bytes -> {
+          files.pace(bytes.length);
+          awaitPace(cut, bytes);
+        },
         note,
         out -> {
           copiedBytes += cut.parts().get(part).size();
-          files.transfer(cut, part, out::write);
+          files.transfer(
+              cut,
+              part,
+              bytes -> {
+                awaitPace(cut, bytes);
+                out.write(bytes);
+              });
         });
   }
 
-  /** A read passes through its shard's loop, so it is slow if that, the CPU or the disk is busy. */
-  static long restAfter(long readNanos) {
-    return Math.min(RESTS_A_READ * readNanos, LONGEST_REST_NANOS);
+  private void awaitPace(ShardCut cut, byte[] bytes) throws IOException {
+    var unused = Attempts.await(reader.awaitPace(cut.shard(), UPLOAD_WEIGHT * bytes.length));
   }
 
   private record OwnCuts(CutReader reader) implements CutFiles.Source {
@@ -97,11 +105,6 @@ final class Upload {
       } catch (IOException gone) {
         return true;
       }
-    }
-
-    @Override
-    public long restNanos(long tookNanos) {
-      return restAfter(tookNanos);
     }
   }
 }
