@@ -113,7 +113,7 @@ public final class NineOClock extends Scenario {
     Span recovery = new Span(from, trial.hold(variant == Variant.DOWN ? 15 : 3).to());
     trial.mend();
     // The load goes on for as long as any are left, or it would flatter a slow burst.
-    Pause.until(Trial.PATIENCE.toSeconds(), () -> !anyLate(trial));
+    Pause.until((double) Trial.PATIENCE.toSeconds(), () -> !anyLate(trial));
     trial.drain();
     afterAudit(
         card -> {
