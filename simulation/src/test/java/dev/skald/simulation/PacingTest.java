@@ -262,6 +262,8 @@ class PacingTest {
   @Test
   void slowCommitsThatChangeNoLeaderCauseNoSurge() {
     Market market = warm(3, 3, DEADLINE, 0);
+    // One stall, slowed as much, would last for many seconds and so be an outage.
+    market.cluster.nodes().forEach(node -> node.disk().stopStalling());
     market.cluster.nodes().forEach(node -> node.disk().setSlowdown(600));
     long began = market.run(1.5);
     market.cluster.nodes().forEach(node -> node.disk().setSlowdown(1));
