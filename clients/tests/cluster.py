@@ -85,11 +85,11 @@ def notes(folder):
 
 
 @contextmanager
-def tidewell(folder, size):
-    port = free_ports()
+def tidewell(folder, size, *options):
+    port = free_ports(70)
     provider = f"http://127.0.0.1:{port}"
     with ExitStack() as stack:
         stack.enter_context(running([ROOT / "bin/skald", "provider", "--port", port]))
-        cluster = Cluster(stack, folder, port, size, "--provider", provider)
+        cluster = Cluster(stack, folder, port, size, "--provider", provider, *options)
         until(lambda: answers(provider))
         yield cluster

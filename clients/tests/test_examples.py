@@ -1,4 +1,4 @@
-"""The TypeScript shop front and the Python script buy from three real nodes, one of which is killed."""
+"""The TypeScript shop front and the Python script buy from real nodes, one of which is killed."""
 
 import os
 import sys
@@ -7,13 +7,17 @@ from concurrent.futures import ThreadPoolExecutor
 from subprocess import PIPE
 
 import cluster
+import pytest
 import urllib3
 from cluster import BUILT, PATIENCE, ROOT, answers, free_ports, running, until
 
 SCRIPTED = 30
 
 
-def test_every_purchase_counts_once_though_a_node_is_killed(tmp_path):
+@pytest.mark.parametrize(
+    ("options", "victim"), [([], 0), (["--routers", 2, "--set-routers", "loops=1"], 3)], ids=["host", "router"]
+)
+def test_every_purchase_counts_once_though_a_node_is_killed(tmp_path, options, victim):
     port, bought, enough = free_ports(1), [], threading.Event()
     front = f"http://127.0.0.1:{port}"
 
@@ -25,7 +29,7 @@ def test_every_purchase_counts_once_though_a_node_is_killed(tmp_path):
                 assert page.status == 200, page.data
             bought.append(order)
 
-    with cluster.tidewell(tmp_path, 3) as tidewell:
+    with cluster.tidewell(tmp_path, 3, *options) as tidewell:
 
         def state(path):
             return tidewell.request("GET", "/v1/objects/" + path).json()["state"]
@@ -40,7 +44,7 @@ def test_every_purchase_counts_once_though_a_node_is_killed(tmp_path):
                 until(lambda: bought)
                 with running(buy, env=env, stdout=PIPE, text=True) as script:
                     lines = [script.stdout.readline() for _ in range(10)]
-                    tidewell.nodes[0].kill()
+                    tidewell.nodes[victim].kill()
                     before = len(bought)
                     lines += script.stdout.readlines()
                     assert script.wait() == 0
