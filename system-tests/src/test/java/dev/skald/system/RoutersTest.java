@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +54,17 @@ class RoutersTest {
   }
 
   @Test
+  void aClusterWithNoRoutersDoesNotGrowLargeByMistake() throws Exception {
+    Path dir = temp.resolve("cluster");
+    try (RealCluster cluster = RealCluster.up(dir, "--shards", 3)) {
+      Cli run = Cli.run("add-node", "--dir", dir, "--count", 62, "--no-start");
+      assertThat(run.exit()).isNotZero();
+      assertThat(run.err()).contains("over 64 nodes needs routers");
+      assertThat(cluster.description().path("nodes")).hasSize(3);
+    }
+  }
+
+  @Test
   void mistakenOptionsWriteNoCluster() {
     assertRefused("A cluster of one node has no routers", "--nodes", 1, "--routers", 1);
     assertRefused("otherwise how many there are", "--routers", "r1.test");
@@ -61,6 +73,11 @@ class RoutersTest {
         "--hosts=a.test,b.test,c.test",
         "--provider=http://127.0.0.1:1",
         "--routers=2");
+    assertRefused("over 64 nodes needs routers", "--nodes", 65);
+    assertRefused(
+        "over 64 nodes needs routers",
+        "--hosts=" + String.join(",", Collections.nCopies(65, "a.test")),
+        "--provider=http://127.0.0.1:1");
     assertRefused("--set-routers needs --routers", "--set-routers", "loops=2");
     assertRefused("loops", "--routers", 1, "--set-routers", "loops=0");
   }

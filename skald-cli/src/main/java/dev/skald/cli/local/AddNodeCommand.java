@@ -52,6 +52,9 @@ public final class AddNodeCommand extends FolderCommand {
   @Option(names = "--router", description = "Add routers, which take clients and hold no replicas.")
   private boolean router;
 
+  @Option(names = "--no-routers", description = "Grow beyond 64 nodes though there is no router.")
+  private boolean noRouters;
+
   @Option(names = "--no-start", description = "Only write their folders, for you to start.")
   private boolean noStart;
 
@@ -75,6 +78,9 @@ public final class AddNodeCommand extends FolderCommand {
       if (router && directory.builds().format() < Format.V6) {
         throw new ConfigException(
             "A router needs every node to run 0.6.0 or later; finish skald upgrade first");
+      }
+      if (!router && !noRouters) {
+        requireRouters(directory.list().nodes());
       }
       NodeSetup setup =
           new NodeSetup(Path.of(cluster.dir()), Path.of(cluster.modelFor(router).config()));
@@ -100,6 +106,21 @@ public final class AddNodeCommand extends FolderCommand {
       }
       say("Follow the rebalancing with: skald nodes --dir " + dir);
     }
+  }
+
+  /** A cluster that is that large already may only be replacing a node, which must not wait. */
+  private void requireRouters(List<Overview.Node> listed) {
+    List<Overview.Node> nodes =
+        listed.stream().filter(node -> !node.state().equals("removed")).toList();
+    if (nodes.size() + count <= ClusterOptions.MOST_WITHOUT_ROUTERS
+        || nodes.stream().anyMatch(Overview.Node::router)) {
+      return;
+    }
+    String advice = ClusterOptions.NEEDS_ROUTERS + " Add some with --router";
+    if (nodes.size() <= ClusterOptions.MOST_WITHOUT_ROUTERS) {
+      throw new ConfigException(advice + " first, or give --no-routers.");
+    }
+    warn(advice + ".");
   }
 
   /** A node with no label would count as apart from all others, though it may be beside them. */

@@ -33,6 +33,10 @@ import picocli.CommandLine.Option;
 
 /** The options that {@code init} and {@code up} share, and the cluster that they describe. */
 public final class ClusterOptions {
+  static final int MOST_WITHOUT_ROUTERS = 64;
+  static final String NEEDS_ROUTERS =
+      "A cluster of over " + MOST_WITHOUT_ROUTERS + " nodes needs routers (docs/routers.md).";
+
   private static final int DEFAULT_NODES = 3;
   private static final int DEFAULT_PORT = 9000;
 
@@ -332,6 +336,9 @@ public final class ClusterOptions {
     require(basePort() > 0, "--port must be a port number, from 1");
     require(!containers || separateHosts(), "--containers needs --hosts");
     require(routersSettings.isEmpty() || !routerHosts().isEmpty(), "--set-routers needs --routers");
+    require(
+        Math.max(nodeCount(), hosts.size()) <= MOST_WITHOUT_ROUTERS || !routers.isEmpty(),
+        NEEDS_ROUTERS + " Give --routers, or --routers 0 to do without.");
     require(!tlsByProxy || separateHosts(), "--tls-by-proxy needs --hosts");
     require(
         !separateHosts() || nodes == null || nodes == hosts.size(),
@@ -411,7 +418,7 @@ public final class ClusterOptions {
   private List<String> routerHosts() {
     boolean counted = routers.size() == 1 && routers.getFirst().matches("\\d{1,4}");
     require(
-        routers.isEmpty() || counted != separateHosts(),
+        routers.isEmpty() || routers.equals(List.of("0")) || counted != separateHosts(),
         "--routers takes the routers' machines with --hosts, and otherwise how many there are");
     return counted
         ? Collections.nCopies(Integer.parseInt(routers.getFirst()), "127.0.0.1")
