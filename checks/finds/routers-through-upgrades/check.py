@@ -1,22 +1,24 @@
-"""Six loaded hosts of 0.5.0 are upgraded and given two routers. Then another build is deployed to all eight, one by one,
-while shards split. It fails if a host goes without a router, or if any acknowledged work is lost, repeated, out of order
-or half done."""
+"""Six loaded hosts of 0.5.0 are upgraded and given two routers. Then a build with a new index is deployed to all eight,
+while shards split. It fails if a host goes without a router, or if any acknowledged work is lost, repeated or half done."""
 
 import os
 import re
 import signal
 import time
+import trees
 import works
-from harness import CHECKOUT, until, verdict
-from operating import add_nodes, await_format, describe, release, run
+from harness import BASE, CHECKOUT, Cluster, until, verdict
+from operating import QUICK_JVM, add_nodes, await_format, describe, release, run
 from restoring import compiled_for
 
 HOSTS = 6
-c = works.cluster("--shards", HOSTS, nodes=HOSTS, checkout=os.environ.get("OLD") or release("0.5.0"))
+old = os.environ.get("OLD") or release("0.5.0")
+options = ["--provider", f"http://127.0.0.1:{BASE}", "--shards", HOSTS]
+c = Cluster("Trees", compiled_for(old, "../Trees.java", 1), HOSTS, options, QUICK_JVM, checkout=old)
 
 
 def upgrade(build):
-    run(c, "upgrade", "--classpath", compiled_for(CHECKOUT, "../Works.java", build))
+    run(c, "upgrade", "--classpath", compiled_for(CHECKOUT, "../Trees.java", build))
     for node in reversed(range(c.n)):
         c.kill(node, signal.SIGTERM)
         c.start(node)
@@ -33,7 +35,7 @@ def await_routers(when):
 
 
 await_format(c, 5)
-load = works.Works(c)
+load = trees.Trees(c)
 load.start(clients=6)
 upgrade(1)
 await_format(c, 6)

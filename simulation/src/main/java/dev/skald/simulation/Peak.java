@@ -1,5 +1,8 @@
 package dev.skald.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.api.App;
 import dev.skald.api.Http;
 import dev.skald.core.request.Request;
@@ -194,9 +197,13 @@ final class Peak {
 
   /** What the provider answers. */
   static Http.Response verdictOn(Http.Request charge) {
-    return String.valueOf(charge.body()).contains("declined")
+    return textOf(charge).contains("declined")
         ? FakeResponse.status(402)
         : FakeResponse.json(200, Map.of("id", "c"));
+  }
+
+  static String textOf(Http.Request charge) {
+    return new String((byte[]) requireNonNull(charge.body()), UTF_8);
   }
 
   private void checkout() {
