@@ -28,7 +28,7 @@ import tools.jackson.databind.type.LogicalType;
 /** Jackson's settings, once for each party that Skald exchanges JSON with. */
 final class JsonMappers {
   static final int MAX_CLIENT_DEPTH = 64;
-  private static final int MAX_DEPTH = 500;
+  static final int MAX_DEPTH = 500;
 
   /** Reads clients' bodies: nothing is guessed. */
   static final JsonMapper FROM_CLIENTS =

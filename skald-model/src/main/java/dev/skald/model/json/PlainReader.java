@@ -9,26 +9,18 @@ import dev.skald.model.json.PlainType.Struct;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.TokenStreamFactory;
-import tools.jackson.core.sym.PropertyNameMatcher;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Makes a {@link PlainType} from Jackson's tokens. It gives null for JSON that is wrong, or that
+ * Makes a {@link PlainType} from JSON's bytes. It gives null for JSON that is wrong, or that
  * needs a conversion. Data binding then reads that, and so decides every doubt and words every
  * refusal.
  */
 final class PlainReader {
-  static final PlainReader FROM_CLIENTS = new PlainReader(JsonMappers.FROM_CLIENTS, Fields.KNOWN);
-  static final PlainReader LENIENT = new PlainReader(JsonMappers.LENIENT, Fields.ANY);
-  static final PlainReader FROM_NODES = new PlainReader(JsonMappers.PLAIN, Fields.EXACT);
+  static final PlainReader FROM_CLIENTS = new PlainReader(Fields.KNOWN);
+  static final PlainReader LENIENT = new PlainReader(Fields.ANY);
+  static final PlainReader FROM_NODES = new PlainReader(Fields.EXACT);
 
   /** Which fields a record's JSON may have. */
   private enum Fields {
@@ -42,70 +34,64 @@ final class PlainReader {
   /** Stands for a field that was given as null. */
   private static final Object NULL = new Object();
 
-  private final TokenStreamFactory parsers;
   private final Fields fields;
 
-  private PlainReader(JsonMapper like, Fields fields) {
-    parsers = like.tokenStreamFactory();
+  private PlainReader(Fields fields) {
     this.fields = fields;
   }
 
   @Nullable Object read(@Nullable PlainType type, byte[] json) {
-    return read(
-        type, () -> parsers.createParser(ObjectReadContext.empty(), Json.orEmptyObject(json)));
-  }
-
-  @Nullable Object read(@Nullable PlainType type, JsonNode json) {
-    return read(type, () -> json.traverse(ObjectReadContext.empty()));
-  }
-
-  private @Nullable Object read(@Nullable PlainType type, Supplier<JsonParser> tokens) {
     if (type == null) {
       return null;
     }
-    try (JsonParser in = tokens.get()) {
-      Object value = value(type, in.nextToken(), in);
-      return value != null && in.nextToken() == null ? value : null;
-    } catch (JacksonException | NumberFormatException wrong) {
+    try {
+      JsonCursor in = new JsonCursor(Json.orEmptyObject(json));
+      Object value = value(type, in);
+      return value != null && in.atEnd() ? value : null;
+    } catch (JsonCursor.Unexpected | NumberFormatException wrong) {
       return null;
     }
   }
 
-  private @Nullable Object value(PlainType type, @Nullable JsonToken token, JsonParser in) {
+  @Nullable Object read(@Nullable PlainType type, JsonNode json) {
+    return type == null ? null : read(type, Json.mapper().writeValueAsBytes(json));
+  }
+
+  private @Nullable Object value(PlainType type, JsonCursor in) {
     if (type instanceof Single single) {
-      return single(single, token, in);
+      return single(single, in);
     } else if (type instanceof Struct struct) {
-      return token == JsonToken.START_OBJECT ? struct(struct, in) : null;
+      return struct(struct, in);
     } else if (type instanceof Items items) {
-      return token == JsonToken.START_ARRAY ? items(items.item(), in) : null;
+      return items(items.item(), in);
     } else if (type instanceof Constants constants) {
-      return token == JsonToken.VALUE_STRING ? constants.byName().get(in.getString()) : null;
+      return constants.byName().get(in.string());
     }
-    Object content = value(((Maybe) type).content(), token, in);
+    Object content = value(((Maybe) type).content(), in);
     return content == null ? null : Optional.of(content);
   }
 
-  private @Nullable Object single(Single type, @Nullable JsonToken token, JsonParser in) {
-    if (type == Single.TEXT && token == JsonToken.VALUE_STRING) {
-      String text = in.getString();
+  private @Nullable Object single(Single type, JsonCursor in) {
+    if (type == Single.TEXT) {
+      String text = in.string();
       return StrictScalars.isUnicode(text) ? text : null;
-    } else if (type == Single.LONG && token == JsonToken.VALUE_NUMBER_INT) {
-      return in.getLongValue();
-    } else if (type == Single.LONG && token == JsonToken.VALUE_STRING && fields != Fields.EXACT) {
-      long quoted = Long.parseLong(in.getString());
-      return Long.toString(quoted).equals(in.getString()) ? quoted : null;
-    } else if (type == Single.INT && token == JsonToken.VALUE_NUMBER_INT) {
-      return in.getIntValue();
-    } else if (type == Single.BOOLEAN && token != null && token.isBoolean()) {
-      return token == JsonToken.VALUE_TRUE;
+    } else if (type == Single.BOOLEAN) {
+      return in.bool();
+    } else if (type == Single.INT) {
+      long number = in.whole();
+      return number == (int) number ? Integer.valueOf((int) number) : null;
+    } else if (in.peek() == '"' && fields != Fields.EXACT) {
+      String text = in.string();
+      long quoted = Long.parseLong(text);
+      return Long.toString(quoted).equals(text) ? quoted : null;
     }
-    return null;
+    return in.whole();
   }
 
-  private @Nullable Object items(PlainType type, JsonParser in) {
+  private @Nullable Object items(PlainType type, JsonCursor in) {
     List<Object> items = new ArrayList<>();
-    for (JsonToken token; (token = in.nextToken()) != JsonToken.END_ARRAY; ) {
-      Object item = value(type, token, in);
+    for (boolean more = in.enter('[', ']'); more; more = in.hasMore(']')) {
+      Object item = value(type, in);
       if (item == null) {
         return null;
       }
@@ -114,18 +100,18 @@ final class PlainReader {
     return items;
   }
 
-  private @Nullable Object struct(Struct type, JsonParser in) {
+  private @Nullable Object struct(Struct type, JsonCursor in) {
     @Nullable Object[] values = new Object[type.fields().size()];
-    for (int at = -1; (at = nextField(type, at, in)) != PropertyNameMatcher.MATCH_END_OBJECT; ) {
-      JsonToken token = in.nextToken();
-      if (at == PropertyNameMatcher.MATCH_UNKNOWN_NAME && fields == Fields.ANY) {
-        in.skipChildren();
+    int at = -1;
+    for (boolean more = in.enter('{', '}'); more; more = in.hasMore('}')) {
+      at = nextField(type, at, in);
+      if (at < 0 && fields == Fields.ANY) {
+        in.skipValue();
         continue;
       } else if (at < 0 || values[at] != null) {
         return null;
       }
-      values[at] =
-          token == JsonToken.VALUE_NULL ? NULL : value(type.fields().get(at).type(), token, in);
+      values[at] = in.takeNull() ? NULL : value(type.fields().get(at).type(), in);
       if (values[at] == null) {
         return null;
       }
@@ -133,13 +119,15 @@ final class PlainReader {
     return fillAbsent(type, values) ? construct(type, values) : null;
   }
 
-  /** Fields mostly come in their declared order, and an expected name is matched in place. */
-  private static int nextField(Struct type, int last, JsonParser in) {
-    int next = Math.max(last + 1, 0);
-    if (next == type.fields().size()) {
-      return in.nextNameMatch(type.names());
-    }
-    return in.nextName(type.fields().get(next).name()) ? next : in.currentNameMatch(type.names());
+  /**
+   * Fields mostly come in their declared order, and an expected name is matched in place. An
+   * unknown one gives -1.
+   */
+  private static int nextField(Struct type, int last, JsonCursor in) {
+    int next = last + 1;
+    return next < type.fields().size() && in.takeName(type.fields().get(next).name())
+        ? next
+        : type.positions().getOrDefault(in.name(), -1);
   }
 
   /** Returns whether all that are missing or null may be so. */

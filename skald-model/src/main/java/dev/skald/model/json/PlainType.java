@@ -12,9 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.io.SerializedString;
-import tools.jackson.core.sym.PropertyNameMatcher;
-import tools.jackson.core.util.Named;
 import tools.jackson.databind.JacksonSerializable;
 import tools.jackson.databind.JavaType;
 
@@ -37,10 +34,10 @@ sealed interface PlainType {
 
   record Maybe(PlainType content) implements PlainType {}
 
-  record Struct(List<Field> fields, PropertyNameMatcher names, Constructor<?> constructor)
+  record Struct(List<Field> fields, Map<String, Integer> positions, Constructor<?> constructor)
       implements PlainType {}
 
-  record Field(SerializedString name, PlainType type, boolean optional, Method accessor) {}
+  record Field(JsonCursor.Name name, PlainType type, boolean optional, Method accessor) {}
 
   /** Null unless it is plain. */
   static @Nullable PlainType of(JavaType type) {
@@ -100,6 +97,7 @@ sealed interface PlainType {
     Set<Class<?>> inside = new HashSet<>(around);
     inside.add(type.getRawClass());
     Field[] fields = new Field[components.length];
+    Map<String, Integer> positions = new HashMap<>();
     for (int i = 0; i < fields.length; i++) {
       RecordField field = declared.get(i);
       PlainType plain = of(field.type(), inside);
@@ -107,12 +105,9 @@ sealed interface PlainType {
       if (plain == null || !accessor.trySetAccessible()) {
         return null;
       }
-      fields[i] = new Field(new SerializedString(field.name()), plain, field.optional(), accessor);
+      fields[i] = new Field(new JsonCursor.Name(field.name()), plain, field.optional(), accessor);
+      positions.put(field.name(), i);
     }
-    List<Named> names = declared.stream().map(field -> Named.fromString(field.name())).toList();
-    return new Struct(
-        List.of(fields),
-        JsonMappers.PLAIN.tokenStreamFactory().constructNameMatcher(names, false),
-        constructor);
+    return new Struct(List.of(fields), positions, constructor);
   }
 }

@@ -67,7 +67,7 @@ final class PlainWriter {
       if (i > 0) {
         out.u8(',');
       }
-      out.string(field.name().getValue());
+      out.string(field.name().text());
       out.u8(':');
       if (!write(field.type(), field.accessor().invoke(record), out)) {
         return false;

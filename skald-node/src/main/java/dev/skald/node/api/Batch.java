@@ -1,7 +1,6 @@
 package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -9,6 +8,7 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.TraceContext;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
+import dev.skald.model.json.JsonCursor;
 import dev.skald.model.json.Parsers;
 import dev.skald.model.wire.Bytes;
 import dev.skald.node.http.Answer;
@@ -27,7 +27,6 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
@@ -54,6 +53,9 @@ final class Batch {
           "body",
           "refuseInvalid");
 
+  private static final JsonCursor.Name[] NAMES =
+      FIELDS.stream().map(JsonCursor.Name::new).toArray(JsonCursor.Name[]::new);
+
   /** So many calls are read before the rest may be refused unread. */
   private static final int SAMPLE = 16;
 
@@ -77,26 +79,37 @@ final class Batch {
                       .maxNumberLength(MAX_BYTES)
                       .build()));
 
-  private final String json;
-  private final JsonParser parser;
+  private final JsonCursor json;
   private final List<Request.Call> calls = new ArrayList<>();
 
-  private Batch(String json, JsonParser parser) {
-    this.json = json;
-    this.parser = parser;
+  /** The last call's texts, by field. Most calls repeat its type and its handler. */
+  private String[] lastText = {"", "", "", "", "", "", ""};
+
+  /** The last call's fields, in their order. Most calls repeat that too. */
+  private final int[] lastFields = new int[FIELDS.size() + 1];
+
+  private Batch(byte[] json) {
+    this.json = new JsonCursor(json);
   }
 
   static List<Request.Call> read(
       byte[] given, String trace, String caller, Predicate<List<Request.Call>> crowded)
       throws Rejection {
-    String json;
     try {
-      json = Json.text(given);
+      return new Batch(given).calls(trace, caller, crowded);
+    } catch (JsonCursor.Unexpected malformed) {
+      requireJson(given);
+      throw new Rejection(400, "The batch is not valid JSON");
+    }
+  }
+
+  /** Has Jackson say what is wrong with its first value, if anything is. */
+  private static void requireJson(byte[] given) throws Rejection {
+    try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), Json.text(given))) {
+      parser.nextToken();
+      parser.skipChildren();
     } catch (BadJsonException notUtf8) {
       throw new Rejection(400, String.valueOf(notUtf8.getMessage()));
-    }
-    try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), json)) {
-      return new Batch(json, parser).calls(trace, caller, crowded);
     } catch (JacksonException e) {
       String reason = String.valueOf(e.getOriginalMessage()).lines().findFirst().orElse("");
       throw new Rejection(400, "The batch is not valid JSON: " + reason);
@@ -189,10 +202,11 @@ final class Batch {
 
   private List<Request.Call> calls(
       String trace, String caller, Predicate<List<Request.Call>> crowded) throws Rejection {
-    if (parser.nextToken() != JsonToken.START_ARRAY) {
+    if (json.peek() != '[') {
+      skipUnlessAtEnd();
       throw new Rejection(400, "A batch is a JSON array of calls");
     }
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
+    for (boolean more = json.enter('[', ']'); more; more = json.hasMore(']')) {
       if (calls.size() == MAX_CALLS) {
         throw new Rejection(413, "A batch may have " + MAX_CALLS + " calls");
       }
@@ -201,44 +215,42 @@ final class Batch {
       }
       calls.add(call(trace, caller));
     }
-    if (parser.nextToken() != null) {
+    if (!json.atEnd()) {
       throw new Rejection(400, "There is more after the batch's closing ]");
     }
     return calls;
   }
 
   private Request.Call call(String trace, String caller) throws Rejection {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
+    if (json.peek() != '{') {
+      json.skipValue();
       throw wrong(400, "must be a JSON object");
     }
     String[] text = {"", "", "", "", "", "", ""};
     byte[] body = Bytes.EMPTY;
     boolean refuseInvalid = false;
     int seen = 0;
-    for (String name; (name = parser.nextName()) != null; ) {
-      int field = FIELDS.indexOf(name);
-      if (field < 0 || (seen & (1 << field)) != 0) {
-        throw wrong(
-            400, "may have only the fields " + FIELDS + ", once each, not \"" + shown(name) + '"');
-      }
+    for (boolean more = json.enter('{', '}'); more; more = json.hasMore('}')) {
+      int field = nextField(seen);
       seen |= 1 << field;
-      JsonToken value = parser.nextToken();
-      if (value == JsonToken.VALUE_NULL) {
+      if (json.takeNull()) {
         continue;
       }
       if (field == BODY_FIELD) {
-        body = slice();
-      } else if (field == REFUSE_FIELD) {
-        if (!value.isBoolean()) {
-          throw wrong(400, "needs true or false for \"" + name + '"');
+        body = json.slice();
+        if (body.length > Request.MAX_BODY) {
+          throw wrong(413, "has a body of over " + Request.MAX_BODY + " bytes");
         }
-        refuseInvalid = parser.getBooleanValue();
-      } else if (value == JsonToken.VALUE_STRING && parser.getStringLength() > 0) {
-        text[field] = parser.getString();
-      } else {
-        throw wrong(400, "needs a string that is not empty for \"" + name + '"');
+      } else if (field == REFUSE_FIELD) {
+        if (json.peek() != 't' && json.peek() != 'f') {
+          throw wrong(400, "needs true or false for \"" + FIELDS.get(field) + '"');
+        }
+        refuseInvalid = json.bool();
+      } else if (json.peek() != '"' || (text[field] = json.string(lastText[field])).isEmpty()) {
+        throw wrong(400, "needs a string that is not empty for \"" + FIELDS.get(field) + '"');
       }
     }
+    lastText = text;
     for (int field = 0; field < REQUIRED_FIELDS; field++) {
       if (text[field].isEmpty()) {
         throw wrong(400, "lacks \"" + FIELDS.get(field) + '"');
@@ -249,20 +261,32 @@ final class Batch {
         new Address(text[0], text[1]), text[2], body, text[3], text[4], own, caller, refuseInvalid);
   }
 
-  private static String shown(String name) {
-    return name.length() <= 100 ? name : name.substring(0, 100) + "...";
+  /** Bytes that are not JSON, or not UTF-8, should be refused as such. */
+  private void skipUnlessAtEnd() {
+    if (!json.atEnd()) {
+      json.skipValue();
+    }
   }
 
-  private byte[] slice() throws Rejection {
-    int from = (int) parser.currentTokenLocation().getCharOffset();
-    parser.skipChildren();
-    parser.finishToken();
-    int to = (int) parser.currentLocation().getCharOffset();
-    byte[] body = json.substring(from, to).getBytes(UTF_8);
-    if (body.length > Request.MAX_BODY) {
-      throw wrong(413, "has a body of over " + Request.MAX_BODY + " bytes");
+  /** {@code seen} has a bit for each of the call's fields so far. */
+  private int nextField(int seen) throws Rejection {
+    int position = Integer.bitCount(seen);
+    int likely = lastFields[position];
+    if ((seen & (1 << likely)) == 0 && json.takeName(NAMES[likely])) {
+      return likely;
     }
-    return body;
+    String name = json.name();
+    int field = FIELDS.indexOf(name);
+    if (field < 0 || (seen & (1 << field)) != 0) {
+      throw wrong(
+          400, "may have only the fields " + FIELDS + ", once each, not \"" + shown(name) + '"');
+    }
+    lastFields[position] = field;
+    return field;
+  }
+
+  private static String shown(String name) {
+    return name.length() <= 100 ? name : name.substring(0, 100) + "...";
   }
 
   private Rejection wrong(int status, String problem) {
