@@ -15,6 +15,9 @@ import java.util.List;
 final class ObjectRow implements Row {
   private static final int MOST_OTHER_BYTES = 64;
 
+  /** A busy object is logged twice in a batch if its state is no larger. */
+  private static final int LARGEST_SETTLED = 512;
+
   /** Added to the version, which is far smaller, if a {@link #feedKey} follows. */
   private static final int HAS_FEED_KEY = 1 << 20;
 
@@ -101,6 +104,11 @@ final class ObjectRow implements Row {
   /** Starts the key of one of this life's rows. */
   Output childKey(Table table) {
     return table.key(address).i64(life);
+  }
+
+  @Override
+  public boolean settled() {
+    return state.length <= LARGEST_SETTLED;
   }
 
   @Override

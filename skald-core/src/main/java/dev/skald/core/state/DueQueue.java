@@ -107,7 +107,7 @@ public final class DueQueue {
   }
 
   public void remove(Key key) {
-    rows.delete(key);
+    rows.deleteSettled(key);
     if (taken.isEmpty() || !taken.remove(key)) {
       window.remove(key);
     }

@@ -4,7 +4,7 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 
-/** A row's value. It is encoded once a batch, as the batch is sealed, however often it changed. */
+/** A row's value. It is encoded as its batch is sealed, unless it is {@link #settled}. */
 public interface Row {
 
   void writeTo(Output out);
@@ -25,6 +25,14 @@ public interface Row {
    */
   default int keptBytes() {
     return 0;
+  }
+
+  /**
+   * Whether it is small, and is put again after any further change. The first such put in a batch
+   * is encoded at once, since the row will have left the processor's cache by the seal.
+   */
+  default boolean settled() {
+    return false;
   }
 
   /** A value that is only bytes. */

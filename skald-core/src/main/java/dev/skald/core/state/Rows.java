@@ -67,6 +67,15 @@ public final class Rows {
   private long earliestDeletion = BatchFormat.NO_DELETION;
   private List<Slot> open = new ArrayList<>();
   private List<Slot> sealed = new ArrayList<>();
+
+  /** The open batch's changes that are encoded already. Those of {@link #toSeal} follow them. */
+  private final Output encoded = new Output(256);
+
+  private final List<Slot> toSeal = new ArrayList<>();
+
+  /** By table, the last batch that has put a row. */
+  private final long[] lastPuts = new long[256];
+
   private AppendedRows openAppended = new AppendedRows();
   private AppendedRows sealedAppended = new AppendedRows();
   private long batch;
@@ -130,7 +139,7 @@ public final class Rows {
 
   /** Roughly the bytes of the open batch, or 0 if it is empty. */
   public long weight() {
-    long all = weight + openAppended.changes().size();
+    long all = weight + encoded.size() + openAppended.changes().size();
     for (Recorder<?> recorder : recorders) {
       all += recorder.weight();
     }
@@ -284,12 +293,12 @@ public final class Rows {
   }
 
   public void put(Key key, Row row) {
-    change(key, row, false);
+    change(key, row, false, row.settled());
   }
 
   /** Puts a row whose key is known not to exist. If it is deleted soon, the store never sees it. */
   public void insert(Key key, Row row) {
-    change(key, row, true);
+    change(key, row, true, row.settled());
   }
 
   /**
@@ -309,7 +318,12 @@ public final class Rows {
   }
 
   public void delete(Key key) {
-    change(key, null, false);
+    change(key, null, false, false);
+  }
+
+  /** Deletes a row that the open batch is unlikely to put again, as {@link Row#settled} does. */
+  public void deleteSettled(Key key) {
+    change(key, null, false, true);
   }
 
   /**
@@ -336,13 +350,14 @@ public final class Rows {
     }
   }
 
-  private void change(Key key, @Nullable Row row, boolean inserted) {
+  private void change(Key key, @Nullable Row row, boolean inserted, boolean settled) {
     announce(key);
     Slot slot = slots.find(key);
     if (slot == null) {
       slot = slots.add(key);
     }
-    if (slot.batch != batch) {
+    boolean first = slot.batch != batch;
+    if (first) {
       keptBytes -= slot.batch <= committedBatch ? slot.weight : 0;
       slot.batch = batch;
       slot.inserted = inserted;
@@ -350,13 +365,15 @@ public final class Rows {
       open.add(slot);
       forFollowers |= key.table() == Table.BACKUP.id();
     }
-    int rowWeight =
-        CHANGE_WEIGHT + key.bytes().length + (row == null ? 0 : row.encodedSize(rowBuffer));
-    weight += rowWeight - slot.weight;
-    slot.weight = rowWeight;
-    heaviest = row instanceof Row.Growing ? heaviest : Math.max(heaviest, rowWeight);
     slot.row = row;
+    if (first && settled) {
+      write(slot, encoded);
+      slot.inserted = false;
+    } else {
+      awaitSeal(slot);
+    }
     if (row != null) {
+      lastPuts[key.table()] = batch;
       emptyRanges.filled(key);
     }
     NavigableSet<Key> inOrder = sorted.isEmpty() ? null : sorted.get(key.table());
@@ -365,6 +382,19 @@ public final class Rows {
     } else if (inOrder != null) {
       inOrder.remove(key);
     }
+  }
+
+  private void awaitSeal(Slot slot) {
+    if (!slot.awaitsSeal) {
+      slot.awaitsSeal = true;
+      toSeal.add(slot);
+    }
+    Row row = slot.row;
+    int rowWeight =
+        CHANGE_WEIGHT + slot.key.bytes().length + (row == null ? 0 : row.encodedSize(rowBuffer));
+    weight += rowWeight - slot.weight;
+    slot.weight = rowWeight;
+    heaviest = row instanceof Row.Growing ? heaviest : Math.max(heaviest, rowWeight);
   }
 
   /**
@@ -429,9 +459,11 @@ public final class Rows {
     }
     FirstKeys keys = new FirstKeys(from, to, limit);
     committed.collect(keys, hidden);
-    sorted.computeIfAbsent(from.table(), this::sortUncommitted).subSet(from, keys.to()).stream()
-        .limit(limit)
-        .forEach(keys::offer);
+    if (lastPuts[from.table()] > committedBatch) {
+      sorted.computeIfAbsent(from.table(), this::sortUncommitted).subSet(from, keys.to()).stream()
+          .limit(limit)
+          .forEach(keys::offer);
+    }
     return keys.toPage();
   }
 
@@ -506,9 +538,13 @@ public final class Rows {
   }
 
   private void writeChanges(Output out) {
-    for (int i = 0; i < open.size(); i++) {
-      write(open.get(i), out);
+    out.raw(encoded.array(), 0, encoded.size());
+    for (int i = 0; i < toSeal.size(); i++) {
+      toSeal.get(i).awaitsSeal = false;
+      write(toSeal.get(i), out);
     }
+    toSeal.clear();
+    encoded.release();
     rowBuffer.release();
   }
 

@@ -23,6 +23,9 @@ final class Slots {
     /** Whether the key was known not to exist before that batch. */
     boolean inserted;
 
+    /** Whether it is to be encoded when that batch is sealed. */
+    boolean awaitsSeal;
+
     private final int hash;
     private @Nullable Slot next;
 

@@ -98,7 +98,7 @@ public final class JsonCursor {
 
   public String name() {
     String name = string();
-    require(take(':'));
+    require(StrictScalars.isUnicode(name) && take(':'));
     return name;
   }
 
@@ -166,8 +166,7 @@ public final class JsonCursor {
       case '"' -> skipString();
       case '{' -> {
         for (boolean more = enter('{', '}'); more; more = hasMore('}')) {
-          skipString();
-          require(take(':'));
+          require(StrictScalars.isUnicode(skipString()) && take(':'));
           skipValue();
         }
       }
@@ -182,12 +181,11 @@ public final class JsonCursor {
     }
   }
 
-  private void skipString() {
+  /** Gives what follows its first run of ASCII. */
+  private String skipString() {
     require(take('"'));
     skipAscii();
-    if (!takeHere('"')) {
-      restOfString(at);
-    }
+    return takeHere('"') ? "" : restOfString(at);
   }
 
   /** Passes the characters of ASCII that stand for themselves in a string. */

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class BatchTest {
   private static final String KEY = "caf\u00e9";
 
-  /** A repeat is known by its bytes. Jackson reads a large batch in pieces, which end anywhere. */
+  /** A repeat is known by its bytes. */
   @Test
   void everyBodyKeepsItsBytes() throws Rejection {
     Random random = new Random(1);

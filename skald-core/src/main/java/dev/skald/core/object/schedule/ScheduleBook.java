@@ -100,7 +100,11 @@ public final class ScheduleBook {
     if (before != null) {
       putOffs.note(timer.object(), before);
       timers.remove(timerKey(timer, before.due()));
-      context.rows.delete(row);
+      if (after == null) {
+        context.rows.deleteSettled(row);
+      } else {
+        context.rows.delete(row);
+      }
       PriorityQueue<Follower> waiting = followers.isEmpty() ? null : followers.remove(timer);
       if (waiting != null) {
         releaseFirst(waiting);
