@@ -115,7 +115,7 @@ public final class Leader {
             directory,
             stoppages);
     inbox.warmWith(dispatcher::warm);
-    inbox.fetchSpilledWith(dispatcher::listSpilledRows);
+    inbox.fetchWith(dispatcher::listRows);
     admission = new Admission(context, dispatcher, objects, stoppages);
     census = new StalledCensus(context);
     cleanup = new SplitCleanup(context, sagas);

@@ -1,25 +1,20 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope;
-import dev.skald.core.state.Key;
-import dev.skald.core.state.Rows;
-import dev.skald.core.state.Table;
 import java.util.List;
 
 /**
- * Draws the keys and the objects of the next few messages into the processor's cache, all at once.
+ * Draws the steps' keys of the next few messages into the processor's cache, all at once.
  * Only speed depends on it: see journal/overlapping-cache-misses.md.
  */
 final class StepWarmer {
-  private final Rows rows;
   private final ResidentKeys keys;
 
   /** Java has no prefetch, and the compiler would drop a read whose value went nowhere. */
   @SuppressWarnings("UnusedVariable")
   private long read;
 
-  StepWarmer(Rows rows, ResidentKeys keys) {
-    this.rows = rows;
+  StepWarmer(ResidentKeys keys) {
     this.keys = keys;
   }
 
@@ -35,13 +30,6 @@ final class StepWarmer {
         sum += keys.warm(undo.key());
       }
     }
-    int[] hashes = new int[messages.size()];
-    int count = 0;
-    for (int i = 0; i < messages.size(); i++) {
-      if (messages.get(i) instanceof Envelope.Step step) {
-        hashes[count++] = Key.of(Table.OBJECT.key(step.to())).hashCode();
-      }
-    }
-    read = sum + rows.warmObjects(hashes, count);
+    read = sum;
   }
 }

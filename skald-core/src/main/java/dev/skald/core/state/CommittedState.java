@@ -220,8 +220,7 @@ public final class CommittedState {
     if (change != null) {
       return change.value();
     }
-    byte[] kept = ahead.take(key);
-    byte[] stored = kept != null ? kept : store.get(key.bytes());
+    byte[] stored = ahead.read(key, store);
     return stored == null ? null : new Input(stored);
   }
 
@@ -245,7 +244,7 @@ public final class CommittedState {
         (index, value) -> ahead.keep(stored.get(index), value));
   }
 
-  /** What it returns means nothing, as for {@link Rows#warmObjects}. */
+  /** What it returns means nothing, but the reads are optimized away unless that is kept. */
   long expectAbsent(List<Key> keys) {
     byte[][] bytes = new byte[keys.size()][];
     int[] hashes = new int[keys.size()];

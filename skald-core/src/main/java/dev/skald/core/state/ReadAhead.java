@@ -1,12 +1,13 @@
 package dev.skald.core.state;
 
+import dev.skald.core.port.Store;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stored values that are about to be asked for. The store gives a row far more cheaply in a scan,
+ * Stored values that are about to be asked for, or have just been. The store gives a row far more cheaply in a scan,
  * or along with others, than by itself.
  */
 final class ReadAhead {
@@ -19,6 +20,10 @@ final class ReadAhead {
   private static final class Kept {
     final Map<Key, byte[]> values = new HashMap<>();
     long bytes;
+
+    // Work often reads one row several times, before it changes that.
+    @Nullable Key lastKey;
+    byte @Nullable [] lastValue;
   }
 
   private final @Nullable Kept[] tables = new Kept[256];
@@ -28,10 +33,7 @@ final class ReadAhead {
     if (value.length > LARGEST_KEPT) {
       return;
     }
-    Kept kept = tables[key.table()];
-    if (kept == null) {
-      kept = tables[key.table()] = new Kept();
-    }
+    Kept kept = keptFor(key);
     if (kept.bytes > BYTES_A_TABLE) {
       kept.values.clear();
       kept.bytes = 0;
@@ -41,14 +43,31 @@ final class ReadAhead {
     }
   }
 
-  /** Gives a value once. */
-  byte @Nullable [] take(Key key) {
-    Kept kept = tables[key.table()];
-    byte[] value = kept == null ? null : kept.values.remove(key);
-    if (kept != null && value != null) {
+  /** Gives a value that is kept, or else reads it. Only each table's last stays kept. */
+  byte @Nullable [] read(Key key, Store store) {
+    Kept kept = keptFor(key);
+    if (key.equals(kept.lastKey)) {
+      return kept.lastValue;
+    }
+    byte[] value = kept.values.isEmpty() ? null : kept.values.remove(key);
+    if (value != null) {
       kept.bytes -= weight(key, value);
+    } else {
+      value = store.get(key.bytes());
+    }
+    if (value != null && value.length <= LARGEST_KEPT) {
+      kept.lastKey = key;
+      kept.lastValue = value;
     }
     return value;
+  }
+
+  private Kept keptFor(Key key) {
+    Kept kept = tables[key.table()];
+    if (kept == null) {
+      kept = tables[key.table()] = new Kept();
+    }
+    return kept;
   }
 
   /** Must follow any change to the store. */

@@ -92,9 +92,11 @@ final class Prefetcher {
     }
     long start = System.nanoTime();
     List<byte[]> values = live.getEach(asked);
-    long nanosEach = (System.nanoTime() - start) / asked.size();
+    long took = System.nanoTime() - start;
+    // It counts as one miss at most. A busy node would otherwise pass for a cold one.
+    count(took > MISS_NANOS * places.length ? took : 0);
+    meanWaitNanos -= meanWaitNanos * Math.min(1, (places.length - 1.0) / READS_AVERAGED);
     for (int i = 0; i < places.length; i++) {
-      count(nanosEach);
       if (values.get(i) != null) {
         visitor.visit(places[i], values.get(i));
       }
