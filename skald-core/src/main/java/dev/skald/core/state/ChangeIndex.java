@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds each key's latest change in a run of batches. It is two flat arrays that point into the
+ * Finds each key's latest change in a run of batches. It is one flat array that points into the
  * batches, so a row costs the garbage collector nothing.
  */
 final class ChangeIndex {
@@ -72,8 +72,9 @@ final class ChangeIndex {
   /** By table. Each is made when its table is first scanned. */
   private final @Nullable SortedKeys[] sorted = new SortedKeys[256];
 
+  /** Each slot, at an even place, and then its key's hash. So a look-up misses the cache once. */
   private long[] slots;
-  private int[] hashes;
+
   private int used;
 
   // How far it has come: in all, and as a place in a slab.
@@ -83,24 +84,21 @@ final class ChangeIndex {
 
   ChangeIndex(Slabs slabs, int expectedRows) {
     this.slabs = slabs;
-    int capacity = Integer.highestOneBit(Math.max(32, expectedRows)) * 4;
-    slots = new long[capacity];
-    hashes = new int[capacity];
+    slots = new long[8 * Integer.highestOneBit(Math.max(32, expectedRows))];
   }
 
-  /** Its arrays, and the sorted keys that a scan may add. */
+  /** Its array, and the sorted keys that a scan may add. */
   long heapBytes() {
-    return (long) slots.length * (Long.BYTES + Integer.BYTES) + (long) used * Long.BYTES;
+    return ((long) slots.length + used) * Long.BYTES;
   }
 
   int rows() {
     return used;
   }
 
-  /** Lets go of its large arrays, as {@link Slabs#release} does. It can't be used afterwards. */
+  /** Lets go of its large array, as {@link Slabs#release} does. It can't be used afterwards. */
   void release() {
     slots = new long[0];
-    hashes = new int[0];
   }
 
   /**
@@ -156,13 +154,12 @@ final class ChangeIndex {
     }
     int touched = 0;
     for (int i = 0; i < count; i++) {
-      int home = group[i * 4 + 3] & (slots.length - 1);
-      touched += (int) slots[home] + hashes[home];
+      touched += (int) slots[homeOf(group[i * 4 + 3])];
     }
     // A change to a key that is here already will compare the two.
     for (int i = 0; i < count; i++) {
-      int home = group[i * 4 + 3] & (slots.length - 1);
-      if (hashes[home] == group[i * 4 + 3] && slots[home] != 0) {
+      int home = homeOf(group[i * 4 + 3]);
+      if (slots[home + 1] == group[i * 4 + 3] && slots[home] != 0) {
         touched += slabOf(slots[home])[(int) slots[home] & OFFSET];
       }
     }
@@ -177,8 +174,8 @@ final class ChangeIndex {
     }
     if (slots[at] == 0) {
       slots[at] = operation == BatchFormat.INSERT ? slot | INSERTED : slot;
-      hashes[at] = hash;
-      if (++used > slots.length / 2) {
+      slots[at + 1] = hash;
+      if (++used > slots.length / 4) {
         grow();
       }
     } else if (operation == BatchFormat.DELETE && (slots[at] & INSERTED) != 0) {
@@ -200,7 +197,7 @@ final class ChangeIndex {
   long warm(int[] keys) {
     long sum = 0;
     for (int hash : keys) {
-      sum += slots[hash & (slots.length - 1)] + hashes[hash & (slots.length - 1)];
+      sum += slots[homeOf(hash)];
     }
     return sum;
   }
@@ -218,9 +215,9 @@ final class ChangeIndex {
     SortedKeys inOrder = sorted[table];
     if (inOrder == null) {
       inOrder = sorted[table] = new SortedKeys(this);
-      for (long slot : slots) {
-        if (isRow(slot) && tableOf(slot) == table) {
-          inOrder.add(slot & PLACE);
+      for (int at = 0; at < slots.length; at += 2) {
+        if (isRow(slots[at]) && tableOf(slots[at]) == table) {
+          inOrder.add(slots[at] & PLACE);
         }
       }
     }
@@ -244,9 +241,9 @@ final class ChangeIndex {
     // In the order in which they lie, since the slabs are far larger than the cache.
     long[] places = new long[used];
     int count = 0;
-    for (long slot : slots) {
-      if (slot != 0) {
-        places[count++] = slot & PLACE;
+    for (int at = 0; at < slots.length; at += 2) {
+      if (slots[at] != 0) {
+        places[count++] = slots[at] & PLACE;
       }
     }
     Arrays.sort(places);
@@ -277,13 +274,20 @@ final class ChangeIndex {
     return Change.at(slabOf(slot), (int) slot & OFFSET);
   }
 
+  private int homeOf(long hash) {
+    return (int) (2 * hash) & (slots.length - 1);
+  }
+
+  private int after(int at) {
+    return (at + 2) & (slots.length - 1);
+  }
+
   /** The key's slot, or the free one where it belongs. */
   private int probe(int hash, byte[] key, int from, int length) {
-    int mask = slots.length - 1;
-    int at = hash & mask;
+    int at = homeOf(hash);
     while (slots[at] != 0
-        && (hashes[at] != hash || change(slots[at]).compareKey(key, from, length) != 0)) {
-      at = (at + 1) & mask;
+        && (slots[at + 1] != hash || change(slots[at]).compareKey(key, from, length) != 0)) {
+      at = after(at);
     }
     return at;
   }
@@ -292,10 +296,10 @@ final class ChangeIndex {
   private void free(int slot) {
     int mask = slots.length - 1;
     int hole = slot;
-    for (int at = (hole + 1) & mask; slots[at] != 0; at = (at + 1) & mask) {
-      if (((at - hashes[at]) & mask) >= ((at - hole) & mask)) {
+    for (int at = after(hole); slots[at] != 0; at = after(at)) {
+      if (((at - homeOf(slots[at + 1])) & mask) >= ((at - hole) & mask)) {
         slots[hole] = slots[at];
-        hashes[hole] = hashes[at];
+        slots[hole + 1] = slots[at + 1];
         hole = at;
       }
     }
@@ -304,19 +308,16 @@ final class ChangeIndex {
   }
 
   private void grow() {
-    long[] oldSlots = slots;
-    int[] oldHashes = hashes;
-    slots = new long[2 * oldSlots.length];
-    hashes = new int[slots.length];
-    int mask = slots.length - 1;
-    for (int i = 0; i < oldSlots.length; i++) {
-      if (oldSlots[i] != 0) {
-        int at = oldHashes[i] & mask;
+    long[] old = slots;
+    slots = new long[2 * old.length];
+    for (int i = 0; i < old.length; i += 2) {
+      if (old[i] != 0) {
+        int at = homeOf(old[i + 1]);
         while (slots[at] != 0) {
-          at = (at + 1) & mask;
+          at = after(at);
         }
-        slots[at] = oldSlots[i];
-        hashes[at] = oldHashes[i];
+        slots[at] = old[i];
+        slots[at + 1] = old[i + 1];
       }
     }
   }

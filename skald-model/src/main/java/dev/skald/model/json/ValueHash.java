@@ -109,7 +109,7 @@ public final class ValueHash {
 
   /** Never 0. It may run the application's {@code storeAs} functions. */
   long of(@Nullable Object value) {
-    Output out = new Output(256);
+    Output out = new Output(96);
     write(root, value, out);
     return ofBytes(out.array(), out.size());
   }
