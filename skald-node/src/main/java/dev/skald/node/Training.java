@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -30,7 +29,7 @@ public final class Training {
   private static final int NODES = 3;
 
   /** The JVM keeps a profile only of the methods that ran often enough to be compiled. */
-  private static final int REQUESTS = 15_000;
+  static final int REQUESTS = 15_000;
 
   /** For each stage. A slow machine gets a shorter training, rather than a longer wait. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -52,12 +51,7 @@ public final class Training {
     ClusterSetup.onLoopback(nodes, 0).set("memory", "768MiB").set("loops", "2").write(dir);
   }
 
-  /** Runs one node in a new folder, and stops it. */
-  static void runAlone(Path dir, BooleanSupplier cancelled) throws IOException {
-    runAlone(dir, TIMEOUT, visitors -> visitors.answered() >= REQUESTS || cancelled.getAsBoolean());
-  }
-
-  /** Returns a count of the answers. */
+  /** Runs one node in a new folder until it is {@code done}, and returns a count of the answers. */
   static Map<String, Long> runAlone(Path dir, Duration timeout, Predicate<Visitors> done)
       throws IOException {
     write(dir, 1);

@@ -39,7 +39,8 @@ final class WarmUp {
   /** The compilers have caught up if together they work for less than this in a sample. */
   private static final long QUIET_MILLIS = 400;
 
-  private static final int MOST_COMPILER_SAMPLES = 10;
+  private static final Duration LONGEST_TRAINING = Duration.ofSeconds(15);
+  private static final Duration LONGEST_SETTLING = Duration.ofSeconds(5);
 
   private final Host host;
   private final BooleanSupplier amongBusyRouters;
@@ -96,14 +97,21 @@ final class WarmUp {
       LOG.info("This node warms up before it takes clients or leads.");
       Priorities.lowerThisThread();
       try {
-        Training.runAlone(folder, () -> stopped || takesClients());
+        // Code reaches the optimising compiler only while it is run.
+        BooleanSupplier quiet = new QuietCompilers();
+        Training.runAlone(
+            folder,
+            LONGEST_TRAINING,
+            visitors ->
+                stopped
+                    || takesClients()
+                    || (quiet.getAsBoolean() && visitors.answered() >= Training.REQUESTS));
       } finally {
         Folders.delete(folder);
       }
-      awaitCompilers();
     }
     takesClients = true;
-    awaitCompilers(); // Real requests bring the application's own classes.
+    await(LONGEST_SETTLING, new QuietCompilers()); // Real requests bring the application's own classes.
     LOG.info("This node is warm.");
   }
 
@@ -113,18 +121,30 @@ final class WarmUp {
     return host.rejoinPacer().appliedWhileCold() - before >= BUSY_BYTES;
   }
 
-  private void awaitCompilers() {
-    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
-    for (int i = 0; compilers != null && i < MOST_COMPILER_SAMPLES; i++) {
-      long before = compilers.getTotalCompilationTime();
-      await(COMPILER_SAMPLE, () -> false);
-      if (compilers.getTotalCompilationTime() - before < QUIET_MILLIS) {
-        return;
-      }
-    }
-  }
-
   private void await(Duration timeout, BooleanSupplier condition) {
     Node.await(timeout, () -> stopped || condition.getAsBoolean());
+  }
+
+  /** Says whether the compilers had caught up in the last whole sample. Ask it often. */
+  private static final class QuietCompilers implements BooleanSupplier {
+    private long sampledAt = System.nanoTime();
+    private long millisBefore = compilingMillis();
+    private boolean quiet;
+
+    @Override
+    public boolean getAsBoolean() {
+      if (System.nanoTime() - sampledAt >= COMPILER_SAMPLE.toNanos()) {
+        long millis = compilingMillis();
+        quiet = millis - millisBefore < QUIET_MILLIS;
+        millisBefore = millis;
+        sampledAt = System.nanoTime();
+      }
+      return quiet;
+    }
+
+    private static long compilingMillis() {
+      CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+      return compilers == null ? 0 : compilers.getTotalCompilationTime();
+    }
   }
 }

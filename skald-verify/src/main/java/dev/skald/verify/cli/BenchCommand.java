@@ -14,6 +14,7 @@ import dev.skald.verify.bench.HotObject;
 import dev.skald.verify.bench.NineOClock;
 import dev.skald.verify.bench.Overload;
 import dev.skald.verify.bench.Rebuild;
+import dev.skald.verify.bench.Return;
 import dev.skald.verify.bench.RollingRestart;
 import dev.skald.verify.bench.Share;
 import dev.skald.verify.bench.Trouble;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
       HotObject.class,
       HostDeath.class,
       RollingRestart.class,
+      Return.class,
       Rebuild.class,
       Copy.class,
       Backlog.class,
