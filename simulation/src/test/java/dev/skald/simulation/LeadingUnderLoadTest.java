@@ -101,7 +101,7 @@ class LeadingUnderLoadTest {
         1,
         stage -> {
           load(stage, 9, 0.25);
-          write(stage, stage.keyOn(4, "stock"), 4 * WRITES);
+          write(stage, 4, 4 * WRITES);
           assertNothingMoves(stage, 15_000);
           assertThat(stage.leader(4).host().load().now().congested()).isTrue();
         });
@@ -160,7 +160,7 @@ class LeadingUnderLoadTest {
     stage.time.runFor(4000);
     stage.cluster.nodes().forEach(node -> costEachShard(node, share));
     for (int shard = 0; shard < shards; shard++) {
-      write(stage, stage.keyOn(shard, "stock"), WRITES);
+      write(stage, shard, WRITES);
     }
     stage.time.runFor(3000);
   }
@@ -170,9 +170,10 @@ class LeadingUnderLoadTest {
     node.setCosts(new Costs(share * 1e6 / WRITES / 2, 0, 0, 0));
   }
 
-  private static void write(Stage stage, String key, int perSecond) {
+  private static void write(Stage stage, int shard, int perSecond) {
+    String key = stage.keyOn(shard, "stock");
     Request call = stage.client.call("stock", key, new Stock.Restock(1));
     stage.cluster.node(2).submit(List.of(call), answers -> {});
-    stage.time.afterMicros(1_000_000 / perSecond, () -> write(stage, key, perSecond));
+    stage.time.afterMicros(1_000_000 / perSecond, () -> write(stage, shard, perSecond));
   }
 }

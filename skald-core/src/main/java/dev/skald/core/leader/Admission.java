@@ -128,6 +128,17 @@ final class Admission {
     return all.stream().mapToLong(queue -> queue.delayMillis(now)).max().orElseThrow();
   }
 
+  /** Without a flood of calls to one object, which is set apart and would swamp any loop. */
+  long liveDelayMillis(long now) {
+    long longest = 0;
+    for (RequestQueue queue : all) {
+      if (heavy.isEmpty() || !queue.equals(heavyCalls)) {
+        longest = Math.max(longest, queue.delayMillis(now));
+      }
+    }
+    return longest;
+  }
+
   void close(int nextLeader) {
     all.forEach(queue -> queue.close(nextLeader));
   }

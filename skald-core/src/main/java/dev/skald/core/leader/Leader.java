@@ -480,9 +480,15 @@ public final class Leader {
   }
 
   /** The longest that any request or message now queued has waited. */
-  public long queueDelayMillis() {
+  private long queueDelayMillis() {
     long now = context.loop.millis();
     return Math.max(admission.delayMillis(now), inbox.delayMillis(now));
+  }
+
+  /** The same, for the work that shows its loop's load. */
+  public long liveDelayMillis() {
+    long now = context.loop.millis();
+    return Math.max(admission.liveDelayMillis(now), inbox.delayMillis(now));
   }
 
   public Map<String, Long> gauges() {

@@ -29,7 +29,10 @@ import org.slf4j.LoggerFactory;
 final class LeaderPlacement {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderPlacement.class);
 
-  /** How long a leader is left alone, after its election and after each claim. */
+  /**
+   * How long a leader is left alone, after its election and after each claim. One that has made no
+   * offer is left twice as long.
+   */
   private static final long REST_MILLIS = 1000;
 
   /** How long a claim or an offer stands. A claimant's log catches up with the leader's in it. */
@@ -141,7 +144,7 @@ final class LeaderPlacement {
         restUntil = now + REST_MILLIS;
         claim(spec, leader, reasonToClaim(spec, leader, own));
       }
-    } else if (now >= restUntil
+    } else if (now >= restUntil + (offer.equals(Offer.NONE) ? REST_MILLIS : 0)
         && reasonToClaim(spec, leader, own) != null
         && env.claims().mayClaim(env.load().now(), env.shares().leaders(), now)) {
       // A new leader must first unpack, on its loop, every batch since its last checkpoint.

@@ -680,7 +680,7 @@ final class Shard implements Replica.Owner {
 
   long queueDelayMillis() {
     Speculation current = speculation();
-    return current == null ? 0 : current.leader().queueDelayMillis();
+    return current == null ? 0 : current.leader().liveDelayMillis();
   }
 
   /** Call it at each tick, on a voting member. */
