@@ -58,16 +58,20 @@ public final class ClaimPacer {
     return true;
   }
 
-  /** The node has had to give up work that it could not carry. */
-  public synchronized void setback(long now) {
+  /** The node gives up work that it can't carry, unless it has just done so. Says which. */
+  public synchronized boolean setbackUnlessWithin(long millis, long now) {
+    if (now - setbackAt < millis) {
+      return false;
+    }
     setbacks = now - setbackAt < MEMORY_MILLIS ? setbacks + 1 : 1;
     setbackAt = now;
+    return true;
   }
 
   /** Call it at each tick. Being found slow is one setback, for as long as that lasts. */
   public synchronized void setSlow(boolean slowNow, long now) {
     if (slowNow && !slow) {
-      setback(now);
+      setbackUnlessWithin(FIRST_REST_MILLIS, now); // It may have given up a shard for the same cause.
     }
     slow = slowNow;
     setbackAt = slow ? now : setbackAt;

@@ -76,6 +76,7 @@ final class LeaderPlacement {
   private int claimant = Replica.NOBODY;
   private Reason claimantsReason = Reason.RANK;
   private long claimedUntil;
+  private boolean relieved;
 
   LeaderPlacement(Environment env, Loop loop) {
     this.env = env;
@@ -88,7 +89,7 @@ final class LeaderPlacement {
     restUntil = offeredAt + REST_MILLIS;
     offer = Offer.NONE;
     claimant = Replica.NOBODY;
-    preparing = false;
+    preparing = relieved = false;
     if (leader == env.node()) {
       hasLed = true;
       env.claims().restartProof(offeredAt);
@@ -249,6 +250,7 @@ final class LeaderPlacement {
         || order.indexOf(node) <= order.indexOf(claimant)) {
       claimant = node;
       claimantsReason = reason;
+      relieved &= loop.millis() < claimedUntil;
       keepClaimOf(node);
     }
   }
@@ -256,9 +258,6 @@ final class LeaderPlacement {
   void handingOver(int successor, ShardSpec spec) {
     if (successor == claimant) {
       LOG.info("Shard {} goes to n{}, {}.", spec.id(), successor + 1, claimantsReason.text);
-      if (claimantsReason == Reason.RELIEF) {
-        env.claims().setback(loop.millis());
-      }
     }
   }
 
@@ -302,9 +301,9 @@ final class LeaderPlacement {
   private int claimant(ShardSpec spec, Replica replica) {
     return claimant != Replica.NOBODY
             && loop.millis() < claimedUntil
-            && claimHolds(spec)
             && replica.canTransferTo(claimant)
             && !isStepBack(claimant)
+            && claimHolds(spec)
         ? claimant
         : Replica.NOBODY;
   }
@@ -313,10 +312,17 @@ final class LeaderPlacement {
     return switch (claimantsReason) {
       case RANK -> outranks(claimant, env.node(), spec);
       case EVENNESS -> offer.standingIn() > 0;
-      case RELIEF ->
-          offer.need() == Offer.Need.CONGESTED
-              && env.claims().millisSinceSetback(loop.millis()) >= CONGESTED_MILLIS;
+      case RELIEF -> takesTurnAtRelief();
     };
+  }
+
+  /** A node gives up one shard at a time, however many are claimed. */
+  private boolean takesTurnAtRelief() {
+    relieved =
+        relieved
+            || (offer.need() == Offer.Need.CONGESTED
+                && env.claims().setbackUnlessWithin(CONGESTED_MILLIS, loop.millis()));
+    return relieved;
   }
 
   private boolean isStepBack(int node) {

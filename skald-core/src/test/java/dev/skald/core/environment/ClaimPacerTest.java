@@ -22,7 +22,8 @@ class ClaimPacerTest {
   void eachSetbackDoublesTheRest() {
     long now = 0;
     for (long rest = 2000; rest < 100_000; rest *= 2) {
-      pacer.setback(now);
+      assertThat(pacer.setbackUnlessWithin(1000, now)).isTrue();
+      assertThat(pacer.setbackUnlessWithin(1000, now + 999)).isFalse();
       now += rest;
       assertThat(pacer.mayClaim(Load.IDLE, 1, now - 1)).isFalse();
       assertThat(pacer.mayClaim(Load.IDLE, 1, now)).isTrue();
