@@ -111,7 +111,9 @@ final class WarmUp {
       }
     }
     takesClients = true;
-    await(LONGEST_SETTLING, new QuietCompilers()); // Real requests bring the application's own classes.
+    await(
+        LONGEST_SETTLING,
+        new QuietCompilers()); // Real requests bring the application's own classes.
     LOG.info("This node is warm.");
   }
 

@@ -71,7 +71,8 @@ public final class ClaimPacer {
   /** Call it at each tick. Being found slow is one setback, for as long as that lasts. */
   public synchronized void setSlow(boolean slowNow, long now) {
     if (slowNow && !slow) {
-      setbackUnlessWithin(FIRST_REST_MILLIS, now); // It may have given up a shard for the same cause.
+      setbackUnlessWithin(
+          FIRST_REST_MILLIS, now); // It may have given up a shard for the same cause.
     }
     slow = slowNow;
     setbackAt = slow ? now : setbackAt;

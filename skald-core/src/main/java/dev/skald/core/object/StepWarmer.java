@@ -4,8 +4,8 @@ import dev.skald.core.channel.Envelope;
 import java.util.List;
 
 /**
- * Draws the steps' keys of the next few messages into the processor's cache, all at once.
- * Only speed depends on it: see journal/overlapping-cache-misses.md.
+ * Draws the steps' keys of the next few messages into the processor's cache, all at once. Only
+ * speed depends on it: see journal/overlapping-cache-misses.md.
  */
 final class StepWarmer {
   private final ResidentKeys keys;

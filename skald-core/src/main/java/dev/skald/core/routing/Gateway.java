@@ -463,7 +463,8 @@ public final class Gateway {
     }
     heldAnswers.reservations.tick(now);
     for (Destination destination : destinations.values()) {
-      if (destination.search != null && !destination.inquiring) {
+      Search search = destination.search;
+      if (search != null && search.asks(destination.inquiring, now)) {
         inquire(destination);
       }
     }
@@ -550,7 +551,7 @@ public final class Gateway {
     }
   }
 
-  /** Even a long wait ends soon if no leader will take it. */
+  /** Even a long wait ends soon if no leader will take it, but it outlasts a brief cut. */
   private void expireHeld(Destination destination, long now) {
     Search search = destination.search;
     if (search == null) {
@@ -560,7 +561,7 @@ public final class Gateway {
     List<RequestGroup> expired = new ArrayList<>(0);
     destination.held.removeIf(
         group ->
-            (search.failed
+            ((search.failed && group.waitMillis == 0)
                     || timedOut(group, now)
                     || group.heldMillis + now - group.heldAt > TIMEOUT_MILLIS)
                 && expired.add(group));

@@ -16,7 +16,13 @@ final class Search {
   /** It goes on for this long after the last request. */
   private static final long LINGER_MILLIS = 5000;
 
+  /**
+   * A question that has had no answer is repeated so soon that lost frames don't use up its time.
+   */
+  private static final long REPEAT_MILLIS = 100;
+
   private final long beganAt;
+  private long askedAt;
   private long wantedAt;
 
   /** The last moment at which any replica that has answered knew of a leader. */
@@ -28,7 +34,14 @@ final class Search {
   boolean failed;
 
   Search(long now) {
-    beganAt = wantedAt = now;
+    beganAt = askedAt = wantedAt = now;
+  }
+
+  /** Whether to ask for the leader now. */
+  boolean asks(boolean unanswered, long now) {
+    boolean due = !unanswered || (!failed && now - askedAt >= REPEAT_MILLIS);
+    askedAt = due ? now : askedAt;
+    return due;
   }
 
   void wanted(long now) {

@@ -7,8 +7,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stored values that are about to be asked for, or have just been. The store gives a row far more cheaply in a scan,
- * or along with others, than by itself.
+ * Stored values that are about to be asked for, or have just been. The store gives a row far more
+ * cheaply in a scan, or along with others, than by itself.
  */
 final class ReadAhead {
   private static final int BYTES_A_TABLE = 1 << 20;

@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Makes a {@link PlainType} from JSON's bytes. It gives null for JSON that is wrong, or that
- * needs a conversion. Data binding then reads that, and so decides every doubt and words every
- * refusal.
+ * Makes a {@link PlainType} from JSON's bytes. It gives null for JSON that is wrong, or that needs
+ * a conversion. Data binding then reads that, and so decides every doubt and words every refusal.
  */
 final class PlainReader {
   static final PlainReader FROM_CLIENTS = new PlainReader(Fields.KNOWN);
