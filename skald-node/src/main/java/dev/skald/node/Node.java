@@ -178,6 +178,7 @@ final class Node {
             loops,
             config.loops(),
             observer);
+    storage.yieldTo(host.load());
     host.expectHistory(config.knownHistory());
     starts = new Starts(this, storage);
     NodeViews views = new NodeViews(this);

@@ -33,6 +33,11 @@ public final class HostLoad {
     return worst;
   }
 
+  /** The share of its time, from 0 to 1, that background work may begin by taking. */
+  public double spare() {
+    return copying.yielding() ? 0 : now().room();
+  }
+
   /** The share of late in which live work has been waiting for a loop, or else for the disk. */
   double waiting() {
     double worst = 0;

@@ -75,8 +75,7 @@ public final class Pace {
   private void advance(long now) {
     long elapsed = Math.max(0, now - updatedAt);
     if (!begun || (elapsed > FORGET_MILLIS && now > limitedUntil)) {
-      double room = yielding() ? 0 : host.now().room();
-      perMilli = floor * Math.pow(IDLE_START, room);
+      perMilli = floor * Math.pow(IDLE_START, host.spare());
       balance = 0;
       begun = true;
       limitedUntil = updatedAt = now;

@@ -1,6 +1,7 @@
 package dev.skald.node.storage;
 
 import dev.skald.core.log.WriteAheadLog;
+import dev.skald.core.scheduler.HostLoad;
 import dev.skald.node.storage.folder.DataFolder;
 import dev.skald.node.storage.rocks.RocksSettings;
 import java.io.IOException;
@@ -9,8 +10,10 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,9 @@ final class Eraser {
 
   final LateRemovals late = new LateRemovals();
 
+  /** That of the node's loops, once it has any. */
+  volatile HostLoad load = new HostLoad();
+
   private final DataFolder folder;
   private final WriteAheadLog log;
   private final Collection<RocksStore> stores;
@@ -46,6 +52,9 @@ final class Eraser {
   private final StrayCopies strays;
   private final long period;
   private Pass last;
+
+  /** Null unless stores are being rewritten. */
+  private @Nullable ErasurePace pace;
 
   /** Whether the last pass found a store with rows that a split has given to another. */
   private boolean sweeping;
@@ -175,16 +184,39 @@ final class Eraser {
 
   private boolean eraseStores() {
     List<RocksStore> all = List.copyOf(stores);
-    long bytes = all.stream().mapToLong(store -> store.upkeep.bytesToErase()).sum();
-    settings.pace.setExtra(bytes * 2000 / period);
+    long[] bytes = all.stream().mapToLong(store -> store.upkeep.bytesToErase()).toArray();
+    ErasurePace own =
+        new ErasurePace(LongStream.of(bytes).sum(), period / 2, millis(), () -> load.spare());
+    setPace(own);
+    keepApplying(own);
     boolean complete = true;
-    for (RocksStore store : all) {
+    for (int i = 0; i < bytes.length; i++) {
+      RocksStore store = all.get(i);
       boolean erased = store.upkeep.erase();
       // A store that was opened again meanwhile gets a second try.
       complete &= erased || store.upkeep.erase() || !stores.contains(store);
+      own.rewrote(bytes[i], millis());
+      setPace(own);
     }
-    settings.pace.setExtra(0);
+    setPace(null);
     return complete;
+  }
+
+  private synchronized void setPace(@Nullable ErasurePace next) {
+    pace = next;
+    settings.pace.setExtra(next == null ? 0 : next.bytesPerSecond());
+  }
+
+  /** The pass's own thread is inside RocksDB for as long as a store takes. */
+  private synchronized void keepApplying(ErasurePace own) {
+    if (own.equals(pace)) {
+      setPace(own);
+      threads.later(POLL_MILLIS, () -> keepApplying(own));
+    }
+  }
+
+  private static long millis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   private boolean await(BooleanSupplier condition, long deadline) {

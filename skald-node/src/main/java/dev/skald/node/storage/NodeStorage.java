@@ -9,6 +9,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
+import dev.skald.core.scheduler.HostLoad;
 import dev.skald.node.storage.folder.DataFolder;
 import dev.skald.node.storage.folder.FileDisk;
 import dev.skald.node.storage.folder.Reserve;
@@ -86,6 +87,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
     eraser.start(shards.isEmpty());
     threads.later(FIRST_TOP_UP_MILLIS, this::topUpReserve);
     threads.later(WATCH_MILLIS, this::watchFolder);
+  }
+
+  /** Has erasure yield to the loops whose load this is. */
+  public void yieldTo(HostLoad load) {
+    eraser.load = load;
   }
 
   /** A folder that is emptied at each start. */
