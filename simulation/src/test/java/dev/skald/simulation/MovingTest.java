@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Order;
+import dev.skald.core.environment.RejoinPacer;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -82,6 +83,23 @@ class MovingTest {
 
           assertThat(stage.cluster.ask(stage.cluster.node(4), call).status()).isEqualTo(200);
           assertThat(stage.time.micros() - start).isLessThan(250_000);
+        });
+  }
+
+  @Test
+  void aNewcomerThatIsMeantToLeadWaitsUntilItIsWarm() {
+    play(
+        stage -> {
+          RejoinPacer newcomer = stage.cluster.node(3).host().rejoinPacer();
+          newcomer.setCold(true);
+          order(stage, List.of(3, 1, 2));
+          stage.await(() -> shard(stage).generation() == 1);
+          stage.time.runFor(5000);
+          assertThat(stage.leader(0).index()).isNotEqualTo(3);
+
+          newcomer.setCold(false);
+
+          stage.await(() -> stage.leader(0).index() == 3);
         });
   }
 

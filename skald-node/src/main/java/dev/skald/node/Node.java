@@ -212,7 +212,7 @@ final class Node {
             clientTls,
             limits);
 
-    warmUp = new WarmUp(host, new BusyRouters(this)::any, storage.scratch().resolve("training"));
+    warmUp = new WarmUp(host, new BusyPeers(this)::any, storage.scratch().resolve("training"));
     cleanUp.push(warmUp::stop);
 
     // Each start is queued before any loop runs, so that no frame comes ahead of it.

@@ -43,15 +43,15 @@ final class WarmUp {
   private static final Duration LONGEST_SETTLING = Duration.ofSeconds(5);
 
   private final Host host;
-  private final BooleanSupplier amongBusyRouters;
+  private final BooleanSupplier amongBusyPeers;
   private final Path folder;
   private CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
   private volatile boolean takesClients;
   private volatile boolean stopped;
 
   /** Make it before the host's loops start. {@code folder} is for the training, and is deleted. */
-  WarmUp(Host host, BooleanSupplier amongBusyRouters, Path folder) {
-    this.amongBusyRouters = amongBusyRouters;
+  WarmUp(Host host, BooleanSupplier amongBusyPeers, Path folder) {
+    this.amongBusyPeers = amongBusyPeers;
     this.host = host;
     this.folder = folder;
     host.rejoinPacer().setCold(true);
@@ -81,7 +81,7 @@ final class WarmUp {
   private void run() {
     try {
       await(CATCHING_UP, host::healthy);
-      if (host.leading() > 0 || isBusy() || amongBusyRouters.getAsBoolean()) {
+      if (host.leading() > 0 || isBusy() || amongBusyPeers.getAsBoolean()) {
         warmUp();
       }
     } catch (IOException | RuntimeException e) {

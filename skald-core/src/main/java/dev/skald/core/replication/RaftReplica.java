@@ -78,6 +78,8 @@ public final class RaftReplica implements Replica {
   @Override
   public void waiveGuard(int floor) {
     guard.waive(floor);
+    // It asks no peer whether that is warm. Those of a group that has just moved were at work.
+    context.warmPeer = floor > 0;
   }
 
   @Override
