@@ -13,6 +13,8 @@ public record Memory(long total, boolean router) {
   /** The JVM's classes, compiled code, compilers and stacks, and the native libraries. */
   private static final long FIXED = 256L << 20;
 
+  private static final long LARGEST_REGION = 32L << 20;
+
   /** For a node that holds replicas. */
   public Memory(long total) {
     this(total, false);
@@ -21,17 +23,17 @@ public record Memory(long total, boolean router) {
   /** The total whose share for the heap is what this JVM has, up to the largest default. */
   static Memory aroundThisHeap() {
     long heap = Math.min(Runtime.getRuntime().maxMemory(), LARGEST_DEFAULT);
-    return new Memory(Math.min((heap / 5 * 8 + FIXED) / 15 * 16, LARGEST_DEFAULT));
+    return new Memory(Math.min((heap / 11 * 16 + FIXED) / 15 * 16, LARGEST_DEFAULT));
   }
 
   /** The heap that the JVM should be given. It is a multiple of the collector's largest region. */
   public long heap() {
-    return usable() / 8 * 5 & -(32L << 20);
+    return sharedHeap() + heapForObjects();
   }
 
   /** The part of the heap for new objects. */
   public long young() {
-    return heap() / 3;
+    return sharedHeap() / 3;
   }
 
   /** On the heap: batches, from their first turn until their checkpoint. */
@@ -50,7 +52,7 @@ public record Memory(long total, boolean router) {
 
   /** On the heap: the objects that leaders have last read or written. */
   public long objects() {
-    return actualHeap() / 10;
+    return actualHeap() / 10 + actualHeapForObjects();
   }
 
   /** On the heap: clients' requests and answers under way. */
@@ -60,7 +62,7 @@ public record Memory(long total, boolean router) {
 
   /** Off the heap: the stores' cache and filters. */
   public long stores() {
-    return usable() / 4;
+    return usable() / 4 - actualHeapForObjects();
   }
 
   /** Off the heap: frames that wait to be sent. As much again is left for connections' buffers. */
@@ -85,8 +87,21 @@ public record Memory(long total, boolean router) {
     return total - total / 16 - FIXED;
   }
 
-  /** A JVM that was started by hand may have less than its share. */
+  private long sharedHeap() {
+    return usable() / 8 * 5 & -LARGEST_REGION;
+  }
+
+  /** Taken from the stores, since a byte of cached objects saves more than one of cached blocks. */
+  private long heapForObjects() {
+    return router ? 0 : usable() / 16 & -LARGEST_REGION;
+  }
+
+  /** A JVM that was started by hand, or by an earlier release, may have less than its share. */
   private long actualHeap() {
-    return Math.min(heap(), Runtime.getRuntime().maxMemory());
+    return Math.min(sharedHeap(), Runtime.getRuntime().maxMemory());
+  }
+
+  private long actualHeapForObjects() {
+    return Math.clamp(Runtime.getRuntime().maxMemory() - sharedHeap(), 0, heapForObjects());
   }
 }

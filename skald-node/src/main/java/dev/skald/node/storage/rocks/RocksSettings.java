@@ -78,7 +78,7 @@ public final class RocksSettings implements AutoCloseable {
   public RocksSettings(StorageLimits limits) {
     this.limits = limits;
     windowMillis = Math.max(1000, limits.retention().toMillis() / WINDOWS_A_RETENTION);
-    long filterBytes = limits.memoryBytes() / 8 * 3;
+    long filterBytes = limits.memoryBytes() / 2;
     filterMemory = new FilterMemory(filterBytes);
     long cacheBytes = Math.max(limits.memoryBytes() - filterBytes, 8 << 20);
     Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
