@@ -69,6 +69,7 @@ public final class Leader {
   private final StalledCensus census;
   private final SplitCleanup cleanup;
   private final List<Task> tasks;
+  private final List<Task> liveTasks;
   private final List<BulkSender> bulkSenders = new ArrayList<>();
 
   private final BuildChange buildChange;
@@ -152,6 +153,7 @@ public final class Leader {
             task(WorkClass.BULK, objects::anyToPurge, objects::purge),
             task(WorkClass.BULK, cleanup::hasWork, cleanup::run),
             bulkThatSends(surveys::hasWork, surveys::run));
+    liveTasks = tasks.stream().filter(task -> task.workClass() != WorkClass.BULK).toList();
 
     buildChange = new BuildChange(context, sagas, dispatcher::retry);
   }
@@ -300,13 +302,16 @@ public final class Leader {
     outbox.sendDue(inbox);
   }
 
-  /** Begins a round of the loop, and gives the queues that the scheduler may run in it. */
-  public List<Task> beginRound() {
+  /**
+   * Begins a round of the loop, and gives the queues that the scheduler may run in it. While its
+   * {@code storeLags}, bulk work waits, so that the memory which is left goes to live work.
+   */
+  public List<Task> beginRound(boolean storeLags) {
     context.readClocks();
     if (!hasChanges()) {
       context.time.batchIsEmpty();
     }
-    return !cutter.beginRound() || context.time.awaitsPeers() ? List.of() : tasks;
+    return !cutter.beginRound() || context.time.awaitsPeers() ? List.of() : storeLags ? liveTasks : tasks;
   }
 
   /**

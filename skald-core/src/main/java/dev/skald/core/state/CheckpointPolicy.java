@@ -149,6 +149,11 @@ public final class CheckpointPolicy {
     return state.unsavedBytes() > 2L * limit.getAsInt() || !nodeHasRoom();
   }
 
+  /** Whether the next checkpoint is nearly due, though the last has not ended. */
+  public boolean lagging() {
+    return state.saving() && state.unsavedBytes() >= threshold - threshold / 4;
+  }
+
   public boolean nodeHasRoom() {
     return memory.pollForRoom();
   }

@@ -175,6 +175,10 @@ public final class CommittedState {
     return checkpointBytes.getAsInt() / 2;
   }
 
+  boolean saving() {
+    return !checkpointing.isEmpty();
+  }
+
   /** Starts a checkpoint, and says so, unless one is under way or nothing is new. */
   public boolean checkpoint(LongConsumer done) {
     return checkpointing.isEmpty() && checkpointNow(done);

@@ -73,7 +73,7 @@ class BoundedWorkTest {
     Context context = shard.newContext();
     Leader leader = new Leader(context, new Stoppages(0, context.loop, Observer.NONE));
     for (int round = 0; round < 5; round++) {
-      for (Task task : leader.beginRound()) {
+      for (Task task : leader.beginRound(false)) {
         assertThat(store.rowsScanned).isLessThan(MOST_ROWS_A_STEP);
         store.rowsScanned = 0;
         if (task.ready()) {

@@ -96,7 +96,13 @@ final class CheckpointWriter {
       throws RocksDBException, IOException {
     try (CheckpointFiles files =
         new CheckpointFiles(
-            database, folder.newScratchPath(), settings, buffers, time, expiry.forWindows(time))) {
+            database,
+            folder.newScratchPath(),
+            settings,
+            buffers,
+            time,
+            expiry.forWindows(time),
+            builders::hasQueuedThreads)) {
       builders.acquireUninterruptibly();
       try {
         database.filters.refresh(database);

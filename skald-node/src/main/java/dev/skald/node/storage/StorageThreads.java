@@ -24,7 +24,7 @@ final class StorageThreads implements LogThreads {
 
   /** Taken while a checkpoint's files are built, so that few compete with the loops at once. */
   final Semaphore builders =
-      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), true);
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
 
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final CountDownLatch stopped = new CountDownLatch(1);

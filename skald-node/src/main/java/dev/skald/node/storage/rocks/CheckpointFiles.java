@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -40,6 +41,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
   private final TableWriter.Buffers buffers;
   private final long time;
   private final long keptFrom;
+  private final BooleanSupplier awaited;
   private final List<TableWriter> writers = new ArrayList<>();
   private final TableWriter rows;
   private final Map<Family, TableWriter> windowFiles = new LinkedHashMap<>();
@@ -66,7 +68,8 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
 
   /**
    * The files get names that start with {@code stem}. {@code time} has certainly passed, but only
-   * rows that expired before {@code keptFrom} may be left out.
+   * rows that expired before {@code keptFrom} may be left out. {@code awaited} says whether another
+   * checkpoint waits for this one.
    */
   public CheckpointFiles(
       Database database,
@@ -74,7 +77,8 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
       RocksSettings settings,
       TableWriter.Buffers buffers,
       long time,
-      long keptFrom)
+      long keptFrom,
+      BooleanSupplier awaited)
       throws RocksDBException {
     this.database = database;
     this.stem = stem;
@@ -82,6 +86,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
     this.buffers = buffers;
     this.time = time;
     this.keptFrom = keptFrom;
+    this.awaited = awaited;
     rows = newWriter(settings.rowFiles);
   }
 
@@ -231,12 +236,17 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
     return blockWriters.getFirst();
   }
 
-  /** A loop or the log's writer that wakes on this core would otherwise wait for milliseconds. */
+  /**
+   * A loop or the log's writer that wakes on this core would otherwise wait for milliseconds. But
+   * beside loops that never sleep, a thread that yields gets next to no time.
+   */
   @Override
   @SuppressWarnings("ThreadPriorityCheck")
   public void breathe() {
     if (System.nanoTime() - yieldedAt > STRETCH_NANOS) {
-      Thread.yield();
+      if (!awaited.getAsBoolean()) {
+        Thread.yield();
+      }
       yieldedAt = System.nanoTime();
     }
   }
