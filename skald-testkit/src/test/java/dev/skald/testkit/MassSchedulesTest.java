@@ -64,6 +64,26 @@ class MassSchedulesTest {
       }
     }
 
+    /** Has a chain of bells each store 4 KB at that time. */
+    @Exposed
+    record Peal(long at, int next) implements Event<Bell> {
+      @Override
+      public Bell apply(Bell bell, Turn<Bell> turn) {
+        if (next < BELLS) {
+          turn.schedule("peal", Instant.ofEpochMilli(at), new Boom());
+          turn.send(new Peal(at, next + 1), "bell-" + next);
+        }
+        return bell;
+      }
+    }
+
+    record Boom() implements Event<Bell> {
+      @Override
+      public Bell apply(Bell bell, Turn<Bell> turn) {
+        return new Bell("boom".repeat(1000));
+      }
+    }
+
     record Toll() implements Event<Bell> {
       @Override
       public Bell apply(Bell bell, Turn<Bell> turn) {
@@ -75,7 +95,7 @@ class MassSchedulesTest {
   private final Cluster cluster =
       new Cluster(
           App.named("bells").object("bell", new Bell("")),
-          new Layout(3, 1, 1, Settings.DEFAULT),
+          new Layout(3, 1, 1, new Settings(Duration.ofHours(24), 1 << 20, 8192)),
           1,
           null);
 
@@ -166,6 +186,22 @@ class MassSchedulesTest {
 
     assertThat(fired()).isEqualTo(BELLS);
     assertThat(most).isZero();
+  }
+
+  @Test
+  void aBurstLeavesRoomForCallsWhileCheckpointsLag() {
+    long due = in(60_000);
+    call("peal", new Bell.Peal(due, 0));
+    runTo(due - 1000);
+    cluster.nodes().forEach(node -> node.disk().setCheckpointsWait(true));
+    runTo(due + 3000);
+
+    call("wind", new Bell.Wind("toll", due + 600_000));
+
+    assertThat(fired()).isBetween(1L, BELLS / 2L);
+    cluster.nodes().forEach(node -> node.disk().setCheckpointsWait(false));
+    runTo(in(5000));
+    assertThat(fired()).isEqualTo(BELLS);
   }
 
   private String heard() {

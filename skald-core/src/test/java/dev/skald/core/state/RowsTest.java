@@ -44,7 +44,7 @@ class RowsTest {
     assertThat(new Rows(state, outdated).format()).isEqualTo(Format.newest());
   }
 
-  /** Half of these stay decoded after their commit. */
+  /** Half of these stay decoded after their commit, and a third are encoded at once. */
   private record Value(byte[] bytes) implements Row {
     @Override
     public void writeTo(Output out) {
@@ -54,6 +54,11 @@ class RowsTest {
     @Override
     public int keptBytes() {
       return bytes[0] % 2 == 0 ? 200_000 : 0; // So that the limit is reached.
+    }
+
+    @Override
+    public boolean settled() {
+      return bytes[0] % 3 == 0;
     }
   }
 
@@ -81,6 +86,9 @@ class RowsTest {
               } else {
                 leader.rows.put(key, row);
               }
+            } else if (choice < 60) {
+              model.remove(key);
+              leader.rows.deleteSettled(key);
             } else if (choice < 80) {
               model.remove(key);
               leader.rows.delete(key);
@@ -284,6 +292,20 @@ class RowsTest {
       store.finishCheckpoint();
       store.rows.clear();
       assertThat(rows.require(key(1), Row.Raw::read).bytes()).containsExactly(round);
+    }
+  }
+
+  @Test
+  void aRowThatIsReadAgainAtOnceIsAskedOfTheStoreOnce() {
+    Key saga = Key.of(Table.SAGA_INPUT.key().i32(1));
+    for (int round = 0; round < 3; round++) {
+      rows.put(saga, new Row.Raw(new byte[] {(byte) round}));
+      commit();
+      state.checkpoint(index -> {});
+      store.finishCheckpoint();
+      assertThat(rows.require(saga, Row.Raw::read).bytes()).containsExactly(round);
+      store.rows.clear();
+      assertThat(rows.require(saga, Row.Raw::read).bytes()).containsExactly(round);
     }
   }
 

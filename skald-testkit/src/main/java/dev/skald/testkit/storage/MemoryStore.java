@@ -33,6 +33,8 @@ final class MemoryStore implements Store {
 
     boolean full();
 
+    boolean checkpointsWait();
+
     boolean exportsFail();
 
     /** Whether reads fail for now, with nothing damaged. */
@@ -141,7 +143,7 @@ final class MemoryStore implements Store {
             process.checkpoints--;
             return true;
           }
-          if (home.full()) {
+          if (home.full() || home.checkpointsWait()) {
             return false;
           }
           if (contents.position.index() <= to.index()) {

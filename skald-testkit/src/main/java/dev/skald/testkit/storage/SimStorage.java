@@ -71,6 +71,7 @@ public final class SimStorage {
   private int missMicros;
   private boolean unreadable;
   private boolean exportsFail;
+  private boolean checkpointsWait;
   private long missesOnLoops;
   private long scans;
   private LongConsumer lateRemovals = deletedAt -> {};
@@ -288,6 +289,11 @@ public final class SimStorage {
     disk.log.full = full;
   }
 
+  /** No checkpoint ends meanwhile, as when the stores' threads get no CPU. */
+  public void setCheckpointsWait(boolean wait) {
+    checkpointsWait = wait;
+  }
+
   /** Has the stores' reads fail, as in a shortage of descriptors, with nothing damaged. */
   public void setUnreadable(boolean unreadable) {
     this.unreadable = unreadable;
@@ -474,6 +480,11 @@ public final class SimStorage {
     @Override
     public boolean full() {
       return disk.log.full;
+    }
+
+    @Override
+    public boolean checkpointsWait() {
+      return checkpointsWait;
     }
 
     @Override
