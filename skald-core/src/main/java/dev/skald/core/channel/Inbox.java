@@ -525,7 +525,8 @@ public final class Inbox {
   private Envelope next(Queue queue, Input parcel) {
     if (queue.ahead.isEmpty()) {
       for (Arrival arrival : queue.arrivals) {
-        if (!queue.ahead.add(arrival.messages())) {
+        // The warmer would wait for rows that are still being read.
+        if (!arrival.rows().done() || !queue.ahead.add(arrival.messages())) {
           break;
         }
       }

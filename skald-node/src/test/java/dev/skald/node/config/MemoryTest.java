@@ -22,7 +22,8 @@ class MemoryTest {
     Memory router = new Memory(mebibytes << 20, true);
     Memory other = new Memory(mebibytes << 20);
     assertThat(router.frames()).isGreaterThan(other.frames());
-    assertThat(2 * router.frames()).isLessThanOrEqualTo(other.stores() + 2 * other.frames());
+    assertThat(router.heap() + 2 * router.frames())
+        .isLessThanOrEqualTo(other.heap() + other.stores() + 2 * other.frames());
     assertThat(router.young() + router.requests()).isLessThan(router.heap());
   }
 
