@@ -311,7 +311,9 @@ public final class Leader {
     if (!hasChanges()) {
       context.time.batchIsEmpty();
     }
-    return !cutter.beginRound() || context.time.awaitsPeers() ? List.of() : storeLags ? liveTasks : tasks;
+    return !cutter.beginRound() || context.time.awaitsPeers()
+        ? List.of()
+        : storeLags ? liveTasks : tasks;
   }
 
   /**

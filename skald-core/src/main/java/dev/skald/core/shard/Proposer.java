@@ -168,7 +168,8 @@ final class Proposer {
             && !current.closing()
             && successor == Replica.NOBODY
             && !checkpoints.backlogged();
-    List<Task> tasks = inRound && current != null ? current.leader().beginRound(checkpoints.lagging()) : List.of();
+    List<Task> tasks =
+        inRound && current != null ? current.leader().beginRound(checkpoints.lagging()) : List.of();
     inRound = !tasks.isEmpty();
     return tasks;
   }
