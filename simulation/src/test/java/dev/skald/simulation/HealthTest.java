@@ -10,6 +10,7 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.shard.ShardStatus;
+import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
@@ -313,6 +314,26 @@ class HealthTest {
           assertThat(stage.time.runUntil(() -> !node.saysHealthy(), 15_000)).isFalse();
           assertThat(stage.cluster.status(node)).allMatch(replica -> replica.leader() < 0);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aFounderThatNeverStartsHoldsUpOnlyItsOwnTrio(int routers) {
+    Layout layout = new Layout(9, 1, 9, FIVE_NODES.settings()).withRouters(routers);
+    Cluster cluster = World.found(layout, 1, 0, app -> app, null).cluster();
+    Node late = cluster.node(4);
+    late.losePower();
+    List<Node> others = cluster.nodes().stream().filter(node -> node.index() / 3 != 1).toList();
+
+    assertThat(cluster.time().runUntil(() -> others.stream().allMatch(Node::saysHealthy), 6000)).isTrue();
+    assertThat(cluster.nodes()).noneMatch(Node::saysWhole);
+
+    if (routers == 0) {
+      late.start();
+    } else {
+      cluster.assumeLost(late, cluster.nodes().stream().filter(Node::up).toList());
+    }
+    assertThat(cluster.time().runUntil(() -> cluster.nodes().stream().filter(Node::up).allMatch(Node::saysWhole), 10_000)).isTrue();
   }
 
   private static boolean allSayHealthy(Stage stage) {

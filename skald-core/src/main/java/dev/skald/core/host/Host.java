@@ -115,7 +115,9 @@ public final class Host {
     if (storage.refilling() || !map.found()) {
       env.rejoinPacer().beginRefilling(storage::refilled);
     }
-    health = new NodeHealth(node, clusterMap, loops, map.found(), heartbeater::vouched);
+    // A disk that was formatted for the founding has the map of that time, in the configuration.
+    boolean hadMap = map.found() || !storage.refilling();
+    health = new NodeHealth(node, clusterMap, loops, hadMap, heartbeater::vouched);
     // An empty disk has nothing to lose, and its configuration may name no node that is left.
     Strangers strangers =
         new Strangers(
