@@ -12,7 +12,7 @@ final class Draft {
   // How much an uneven share of copies, or of a node's leaders among its loops, counts beside an
   // uneven share of leading.
   private static final double HOLDING = 0.5;
-  private static final double LOOPS = 0.1;
+  private static final double LOOPS = 0.2;
 
   // What a change must gain, for each unit of the shard's weight. These keep noise from moving it.
   private static final double PRICE_OF_HANDOVER = 0.03;
@@ -151,7 +151,7 @@ final class Draft {
     }
   }
 
-  private int loopOf(Shard shard) {
+  int loopOf(Shard shard) {
     return shard.spec.slot() % leadingByLoop[0].length;
   }
 

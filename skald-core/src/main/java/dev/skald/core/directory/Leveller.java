@@ -19,6 +19,9 @@ final class Leveller {
   /** Data is copied only from or to a node that is further than this from the mean. */
   private static final double BAND = 0.08;
 
+  /** Every copy of a shard is made anew only for an overloaded node, or one with less than this. */
+  private static final double UNDERFILLED = 0.85;
+
   /** Shards trade places only for a loop that leads more than this multiple of the mean. */
   private static final double CROWDED_LOOP = 1.6;
 
@@ -39,6 +42,12 @@ final class Leveller {
   private final Deque<Integer> round = new ArrayDeque<>();
   private boolean changed = true;
 
+  /**
+   * At first, it only has spares join each other. Once they are enough for a copyset, their shards
+   * are then on it already.
+   */
+  private boolean gathering = true;
+
   Leveller(
       ClusterState state, Draft draft, Copysets copysets, List<Integer> members, int mostReplicas) {
     this.state = state;
@@ -54,7 +63,8 @@ final class Leveller {
 
   /** Looks at one more node, or says that it is done. */
   boolean relieveNext() {
-    if (round.isEmpty() && changed) {
+    if (round.isEmpty() && (changed || gathering)) {
+      gathering &= changed;
       changed = false;
       members.stream()
           .sorted(Comparator.comparingDouble(node -> -draft.leading(node) - draft.holding(node)))
@@ -64,7 +74,7 @@ final class Leveller {
       return false;
     }
     int node = round.remove();
-    changed |= handOver(node) || giveAway(node) || trade(node);
+    changed |= gathering ? giveAway(node) : handOver(node) || giveAway(node) || trade(node);
     return true;
   }
 
@@ -111,14 +121,15 @@ final class Leveller {
       if (excess <= BAND && !isShort(taker)) {
         continue;
       }
+      boolean worthWholeShard = !gathering && (excess > Loads.OVERLOAD - 1 || draft.holding(taker) < UNDERFILLED * meanHolding);
       for (Shard shard : draft.on(node)) {
-        if (!shard.movable || shard.nodes.contains(taker) || isPinned(shard, node, taker)) {
+        if (!shard.movable || shard.nodes.contains(taker) || isPinned(shard, node, taker) || (gathering && !joinsSpares(shard, node, taker))) {
           continue;
         }
         List<Integer> next = Draft.replacing(shard.nodes, node, taker);
         if (!copysets.suit(next)) {
           // A shard that is only lent stays within one copy of its own copyset.
-          next = isLent(shard) ? List.of() : copysets.of(taker);
+          next = worthWholeShard && !isLent(shard) ? copysets.of(taker) : List.of();
         }
         if (!next.isEmpty() && Draft.without(next, shard.nodes).stream().allMatch(this::hasRoom)) {
           Change change = draft.bestLed(shard, next);
@@ -199,6 +210,14 @@ final class Leveller {
     }
     return !shard.nodes.stream().allMatch(state::mayLead)
         && draft.holding(from) - draft.holding(to) <= shard.weight / state.copies() + BAND;
+  }
+
+  private boolean joinsSpares(Shard shard, int leaver, int taker) {
+    return isSpare(taker) && !isSpare(leaver) && shard.nodes.stream().anyMatch(this::isSpare);
+  }
+
+  private boolean isSpare(int node) {
+    return copysets.of(node).isEmpty();
   }
 
   private boolean isLent(Shard shard) {

@@ -12,11 +12,15 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out where the shards should be next, from one look at the cluster. It repairs if there is
@@ -49,6 +53,7 @@ final class Plan {
   private final Map<Integer, Order> underWay;
   private final Intent earlier;
   private final Weights earlierWeights;
+  private final boolean inherits;
   private final int shardsPerNode;
   private final boolean rebuildsHeld;
   private final List<Integer> members;
@@ -70,7 +75,7 @@ final class Plan {
 
   /**
    * @param underWay by shard, the orders that are taken as done
-   * @param earlierWeights those of the last plan
+   * @param earlierWeights those of the last plan, or null if this leader has made none
    * @param busy by node, the share of its time that is taken now
    */
   Plan(
@@ -78,10 +83,11 @@ final class Plan {
       Map<Integer, Order> underWay,
       Intent earlier,
       int shardsPerNode,
-      Weights earlierWeights,
+      @Nullable Weights earlierWeights,
       IntToDoubleFunction busy) {
     this.earlier = earlier;
-    this.earlierWeights = earlierWeights;
+    inherits = earlierWeights == null;
+    this.earlierWeights = Objects.requireNonNullElse(earlierWeights, state.weights());
     this.state = state;
     this.underWay = underWay;
     this.shardsPerNode = shardsPerNode;
@@ -296,12 +302,15 @@ final class Plan {
     choice.make();
   }
 
-  /** Goes on with a move of several copies that has begun, since half of one gains nothing. */
+  /**
+   * Goes on with a move of several copies that has begun, since half of one gains nothing. A new
+   * leader goes on with the others too: each may be half of a trade, which it would undo.
+   */
   private void resume(Shard shard) {
     List<Integer> destination = earlier.destinations().getOrDefault(shard.spec.id(), List.of());
     int left = Draft.without(destination, shard.nodes).size();
     if (left > 0
-        && left < state.copies()
+        && (left < state.copies() || inherits)
         && destination.size() == state.copies()
         && copysets.suit(destination)
         && mayTake(destination, shard)) {
@@ -374,13 +383,38 @@ final class Plan {
     forEach(shrinks ? draft.shards().reversed() : draft.shards(), this::conclude);
   }
 
+  /** An upper half goes to the next loop, so each split is where that evens the loops most. */
   private void splitWidest() {
+    if (shortfall() == 0) {
+      return;
+    }
     double widest = draft.shards().stream().mapToDouble(s -> s.spec.share()).max().orElse(0);
-    for (Shard shard : draft.shards()) {
-      if (splitting.size() < shortfall()
-          && 3 * shard.spec.share() > 2 * widest
-          && maySplit(shard)) {
+    double[] loops = new double[shardsPerNode];
+    List<Deque<Shard>> byLoop = Stream.<Deque<Shard>>generate(ArrayDeque::new).limit(loops.length).toList();
+    // Halves can be placed more evenly if every node has some.
+    Comparator<Shard> order = Comparator.<Shard>comparingInt(shard -> draft.on(shard.nodes.getFirst()).size())
+        .thenComparingInt(shard -> Math.floorMod(shard.nodes.getFirst() - draft.loopOf(shard), loops.length));
+    for (Shard shard : draft.shards().stream().sorted(order).toList()) {
+      loops[draft.loopOf(shard)] += shard.weight;
+      if (3 * shard.spec.share() > 2 * widest) {
+        byLoop.get(draft.loopOf(shard)).add(shard);
+      }
+    }
+    while (splitting.size() < shortfall()) {
+      int loop =
+          IntStream.range(0, loops.length)
+              .filter(each -> !byLoop.get(each).isEmpty())
+              .boxed()
+              .max(Comparator.comparingDouble(each -> loops[each] - loops[(each + 1) % loops.length]))
+              .orElse(-1);
+      if (loop < 0) {
+        return;
+      }
+      Shard shard = byLoop.get(loop).remove();
+      if (maySplit(shard)) {
         split(shard);
+        loops[loop] -= shard.weight / 2;
+        loops[(loop + 1) % loops.length] += shard.weight / 2;
       }
     }
   }

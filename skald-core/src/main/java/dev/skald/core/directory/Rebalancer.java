@@ -59,7 +59,7 @@ final class Rebalancer {
               Map.copyOf(underWay),
               intent,
               shardsPerNode,
-              (plan == null ? state : plan.state()).weights(),
+              plan == null ? null : plan.state().weights(),
               busy);
     }
     // A plan is acted on even if it is outdated by now, or constant change would stop all repair.

@@ -7,7 +7,6 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.PaperCluster.Site;
 import dev.skald.testsupport.Cases;
-import dev.skald.testsupport.OpenBug;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -28,17 +27,30 @@ class ChurnTest {
   }
 
   @Test
+  void eachOfFifteenNewNodesCostsAboutTwoSharesAndLeavesTheLoopsEven() {
+    for (int loops = 1; loops <= 4; loops++) {
+      PaperCluster cluster = new PaperCluster(21, loops, Site::inThreeZones);
+      DoubleSummaryStatistics copied = new DoubleSummaryStatistics();
+      for (int size = 22; size <= 36; size++) {
+        cluster.growTo(size);
+        copied.accept(run(cluster, 40, shard -> 0, 2.25));
+
+        // Shards of the founding width grow to 36/21 of a loop's share.
+        assertThat(cluster.busiestLoop()).isLessThan(1.9);
+      }
+
+      assertThat(copied.getAverage()).isLessThan(2.3);
+      assertThat(copied.getMax()).isLessThan(5);
+    }
+  }
+
+  @Test
   void theNodeThatCompletesATrioCostsFewCopiesToo() {
     assumeTrue(Cases.firstSeed() == 1);
     List<Cases> cases = new ArrayList<>();
     Cases.check(77, cases::add);
-    DoubleSummaryStatistics copied = new DoubleSummaryStatistics();
-    threeEvents(cases.getLast(), copied);
 
-    OpenBug.expect(
-        "one new node can cost over ten nodes' worth of copies",
-        () -> assertThat(copied.getMax()).isLessThan(10),
-        () -> assertThat(copied.getMax()).isLessThan(11));
+    threeEvents(cases.getLast(), copied -> assertThat(copied).isLessThan(10));
   }
 
   @Test
@@ -49,12 +61,8 @@ class ChurnTest {
       cluster.failOver();
       run(cluster, 1, shard -> 0, 2.25);
     }
-    int left = cluster.settle();
 
-    OpenBug.expect(
-        "leaders that each give one round of orders undo each other's trades",
-        () -> assertThat(left).isZero(),
-        () -> assertThat(left).isLessThan(20));
+    assertThat(cluster.settle()).isZero();
   }
 
   /** Three nodes join or die. {@code afterEach} is told how many shares each has cost. */
