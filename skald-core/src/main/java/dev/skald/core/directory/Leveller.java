@@ -135,7 +135,7 @@ final class Leveller {
           Change change = draft.bestLed(shard, next);
           if (change.cost() < (best == null ? 0 : best.cost())
               && state.mayLead(change.nodes().getFirst())
-              && draft.fits(shard, next)) {
+              && (isLent(shard) ? draft.hasRoom(taker, shard) : draft.fits(shard, next))) {
             best = change;
           }
         }

@@ -310,7 +310,7 @@ final class Plan {
     List<Integer> destination = earlier.destinations().getOrDefault(shard.spec.id(), List.of());
     int left = Draft.without(destination, shard.nodes).size();
     if (left > 0
-        && (left < state.copies() || inherits)
+        && (left < state.copies() || (inherits && draft.fits(shard, destination)))
         && destination.size() == state.copies()
         && copysets.suit(destination)
         && mayTake(destination, shard)) {

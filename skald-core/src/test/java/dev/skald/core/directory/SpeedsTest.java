@@ -138,6 +138,17 @@ class SpeedsTest {
   }
 
   @Test
+  void theOneSoundHostOfATrioIsNotLeftToLeadForAllThree() {
+    Hosts hosts = new Hosts(48, FLAT_OUT);
+    hosts.speeds[hosts.slowATrio(0.2).getFirst()] = 1;
+
+    hosts.run(60);
+
+    assertThat(hosts.relieved()).hasSize(2);
+    assertThat(hosts.rate()).isGreaterThan(0.88);
+  }
+
+  @Test
   void nothingMovesIfAllAreOverloadedOrCopeOrAreCold() {
     SplittableRandom random = new SplittableRandom(1);
     Hosts alike = new Hosts(48, FLAT_OUT);
