@@ -10,7 +10,9 @@ from operating import QUICK_JVM, errors, overview, settled
 from works import restart
 
 options = ["--provider", f"http://127.0.0.1:{BASE}", "--racks", "r1,r1,r2,r2,r3,r3", "--shards", 6]
-c = Cluster(nodes=6, options=[*options, "--set", "shardsPerNode=1"], jvm=QUICK_JVM)
+# Only a shard whose leader can't keep up is split, so the core is left uncompiled.
+SLOW_JVM = [*QUICK_JVM, "-XX:CompileCommand=quiet", "-XX:CompileCommand=exclude,dev.skald.core.*::*"]
+c = Cluster(nodes=6, options=[*options, "--set", "shardsPerNode=1"], jvm=SLOW_JVM)
 RACKS = {f"n{i + 1}": i // 2 for i in range(6)}
 
 
@@ -31,7 +33,7 @@ def deposit():
             status, answers = c.ask("POST", "/v1/batch", left)
             if status == 200:
                 left = [each for each, answer in zip(left, answers, strict=True) if answer["status"] != 200]
-            time.sleep(0.2)
+            time.sleep(0.2 if left else 0)
         rounds.append(time.time())
 
 

@@ -325,7 +325,8 @@ class HealthTest {
     late.losePower();
     List<Node> others = cluster.nodes().stream().filter(node -> node.index() / 3 != 1).toList();
 
-    assertThat(cluster.time().runUntil(() -> others.stream().allMatch(Node::saysHealthy), 6000)).isTrue();
+    assertThat(cluster.time().runUntil(() -> others.stream().allMatch(Node::saysHealthy), 6000))
+        .isTrue();
     assertThat(cluster.nodes()).noneMatch(Node::saysWhole);
 
     if (routers == 0) {
@@ -333,7 +334,13 @@ class HealthTest {
     } else {
       cluster.assumeLost(late, cluster.nodes().stream().filter(Node::up).toList());
     }
-    assertThat(cluster.time().runUntil(() -> cluster.nodes().stream().filter(Node::up).allMatch(Node::saysWhole), 10_000)).isTrue();
+    assertThat(
+            cluster
+                .time()
+                .runUntil(
+                    () -> cluster.nodes().stream().filter(Node::up).allMatch(Node::saysWhole),
+                    10_000))
+        .isTrue();
   }
 
   private static boolean allSayHealthy(Stage stage) {

@@ -121,9 +121,14 @@ final class Leveller {
       if (excess <= BAND && !isShort(taker)) {
         continue;
       }
-      boolean worthWholeShard = !gathering && (excess > Loads.OVERLOAD - 1 || draft.holding(taker) < UNDERFILLED * meanHolding);
+      boolean worthWholeShard =
+          !gathering
+              && (excess > Loads.OVERLOAD - 1 || draft.holding(taker) < UNDERFILLED * meanHolding);
       for (Shard shard : draft.on(node)) {
-        if (!shard.movable || shard.nodes.contains(taker) || isPinned(shard, node, taker) || (gathering && !joinsSpares(shard, node, taker))) {
+        if (!shard.movable
+            || shard.nodes.contains(taker)
+            || isPinned(shard, node, taker)
+            || (gathering && !joinsSpares(shard, node, taker))) {
           continue;
         }
         List<Integer> next = Draft.replacing(shard.nodes, node, taker);

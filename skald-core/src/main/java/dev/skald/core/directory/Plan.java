@@ -390,10 +390,13 @@ final class Plan {
     }
     double widest = draft.shards().stream().mapToDouble(s -> s.spec.share()).max().orElse(0);
     double[] loops = new double[shardsPerNode];
-    List<Deque<Shard>> byLoop = Stream.<Deque<Shard>>generate(ArrayDeque::new).limit(loops.length).toList();
+    List<Deque<Shard>> byLoop =
+        Stream.<Deque<Shard>>generate(ArrayDeque::new).limit(loops.length).toList();
     // Halves can be placed more evenly if every node has some.
-    Comparator<Shard> order = Comparator.<Shard>comparingInt(shard -> draft.on(shard.nodes.getFirst()).size())
-        .thenComparingInt(shard -> Math.floorMod(shard.nodes.getFirst() - draft.loopOf(shard), loops.length));
+    Comparator<Shard> order =
+        Comparator.<Shard>comparingInt(shard -> draft.on(shard.nodes.getFirst()).size())
+            .thenComparingInt(
+                shard -> Math.floorMod(shard.nodes.getFirst() - draft.loopOf(shard), loops.length));
     for (Shard shard : draft.shards().stream().sorted(order).toList()) {
       loops[draft.loopOf(shard)] += shard.weight;
       if (3 * shard.spec.share() > 2 * widest) {
@@ -405,7 +408,9 @@ final class Plan {
           IntStream.range(0, loops.length)
               .filter(each -> !byLoop.get(each).isEmpty())
               .boxed()
-              .max(Comparator.comparingDouble(each -> loops[each] - loops[(each + 1) % loops.length]))
+              .max(
+                  Comparator.comparingDouble(
+                      each -> loops[each] - loops[(each + 1) % loops.length]))
               .orElse(-1);
       if (loop < 0) {
         return;

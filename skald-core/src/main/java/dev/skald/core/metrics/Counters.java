@@ -1,6 +1,5 @@
 package dev.skald.core.metrics;
 
-import dev.skald.core.scheduler.Load;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import java.util.LinkedHashMap;
@@ -35,9 +34,6 @@ public final class Counters {
   private static final int CANDIDATES = 256;
   private static final int SHOWN = 5;
 
-  /** A shard is strained once the seconds in which it fell behind outnumber the rest by this. */
-  private static final int STRAINED_SECONDS = 3;
-
   private final long[] counts = new long[Count.values().length];
   private final Map<Address, Long> sampled = new LinkedHashMap<>();
   private Map<String, Long> hot = Map.of();
@@ -45,9 +41,7 @@ public final class Counters {
   private Map<String, String> restrained = Map.of();
   private long workBefore;
   private long workTaken;
-  private long refusedBefore;
   private long load;
-  private int strain;
 
   public void add(Count count, long amount) {
     counts[count.ordinal()] += amount;
@@ -103,22 +97,12 @@ public final class Counters {
     return counts[Count.TURNS.ordinal()] + counts[Count.SAGAS_STARTED.ordinal()];
   }
 
-  /** Whether it has lately kept work waiting, or refused it, for seconds on end. */
-  public boolean strained() {
-    return strain >= STRAINED_SECONDS;
-  }
-
   /** A busy loop's ticks are late, so the second has lasted {@code millis}. */
-  public void endSecond(long millis, long queueDelayMillis) {
+  public void endSecond(long millis) {
     restrained = restraining;
     restraining = new LinkedHashMap<>();
     long work = work();
     load = Math.max(0, work - workBefore) * 1000 / Math.max(1, millis);
-    boolean behind =
-        queueDelayMillis >= Load.QUEUEING_MILLIS
-            || counts[Count.REFUSED_AS_BUSY.ordinal()] > refusedBefore;
-    strain = Math.clamp(strain + (behind ? 1 : -1), 0, 2 * STRAINED_SECONDS);
-    refusedBefore = counts[Count.REFUSED_AS_BUSY.ordinal()];
     workBefore = work;
     hot = new LinkedHashMap<>();
     sampled.entrySet().stream()

@@ -196,7 +196,7 @@ public final class ShardRunner {
       if (supervisor.spec().isOn(env.node())) {
         members.add(supervisor.health());
       }
-      Leadership leadership = supervisor.leadership();
+      Leadership leadership = supervisor.leadership(burden);
       if (leadership != null) {
         taking.put(supervisor.spec().id(), leadership);
       }

@@ -228,9 +228,9 @@ final class ShardSupervisor {
   }
 
   /** What to tell the directory, or null unless it leads and its group is not about to end. */
-  @Nullable Leadership leadership() {
+  @Nullable Leadership leadership(Burden burden) {
     LeaderContact contact = shard != null && shard.takesOrders() ? shard.replica().contact() : null;
-    return contact == null ? null : new Leadership(counters.load(), counters.strained(), contact);
+    return contact == null ? null : new Leadership(counters.load(), burden.strained(), contact);
   }
 
   long takeWork() {
@@ -238,7 +238,7 @@ final class ShardSupervisor {
   }
 
   void endSecond(long millis) {
-    counters.endSecond(millis, queueDelayMillis());
+    counters.endSecond(millis);
   }
 
   long turnsLed() {

@@ -6,6 +6,7 @@ import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.PaperCluster.Site;
+import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -337,6 +338,33 @@ class RebalancerTest {
       assertThat(cluster.busiestLoop()).isLessThan(1.6);
       assertThat(cluster.work(300, usual)).isZero();
     }
+  }
+
+  @Test
+  void noLoopKeepsTwiceItsShareOnceAKeyAsHotAsANodeHasCooled() {
+    assertThat(busiestLoopAfterHotKeys(1)).isLessThan(1.9);
+  }
+
+  @Test
+  void norOnceAKeyAsHotAsThreeNodesHas() {
+    double busiest = busiestLoopAfterHotKeys(3);
+
+    OpenBug.expect(
+        "three splits put most of a shard on one loop, which then has more than its share",
+        () -> assertThat(busiest).isLessThan(1.9),
+        () -> assertThat(busiest).isLessThan(2.01));
+  }
+
+  private static double busiestLoopAfterHotKeys(double nodesWorth) {
+    ToDoubleFunction<ShardSpec> usual = shard -> 210_000 * shard.share();
+    double busiest = 0;
+    for (int hot : new SplittableRandom(1).ints(12, 0, Topology.HASHES).toArray()) {
+      PaperCluster cluster = new PaperCluster(21, Site::unlabelled);
+      cluster.work(120, s -> usual.applyAsDouble(s) + (s.holds(hot) ? 10_000 * nodesWorth : 0));
+      cluster.work(180, usual);
+      busiest = Math.max(busiest, cluster.busiestLoop());
+    }
+    return busiest;
   }
 
   @Test
