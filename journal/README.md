@@ -108,6 +108,9 @@ Read these first. Every other entry follows, by subject.
 | [Health](health.md) | Load balancers and operators ask different questions, and need different answers. |
 | [A slow host](slow-hosts.md) | A slow host costs more than a dead one, and comparing two followers finds it. |
 | [A hand-over or a split must pay for itself](paying-for-itself.md) | Only a leader that can't keep up splits a shard, or recalls a host that keeps turning slow. Six compiler threads crowd a single core. |
+| [Slow trios](slow-trios.md) | A host that queues while the typical one would not is rested, and one guest replica leads in its trio's place. |
+| [What a new node copies](what-a-new-node-copies.md) | Spares take the same shards as each other, and splits go round the loops. |
+| [Founding without one host](founding-without-one-host.md) | A formatted disk may trust the founding map. Two founders of three may not start alone. |
 
 ## Overload
 

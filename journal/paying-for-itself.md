@@ -60,7 +60,7 @@ with or without rules 2 and 3, and the p99 stayed at 160 to 180 ms. It has no co
 
 **A first leadership is still cold** for two seconds, and far longer on a poor host. Only a returning node runs the training. Running it on every node that leads nothing would cost seconds of CPU on just the hosts that have none.
 
-**Placement by speed was not built,** so a slow trio still sets the pace of a cluster that runs flat out. Strain says which trio it is, but these stand in the way:
+**Placement by speed** [came later](slow-trios.md). Without it, a slow trio sets the pace of a cluster that runs flat out. Strain says which trio it is, but these stand in the way:
 
 - Flat out, every shard runs at the slow one's rate, so turns don't say how much slower it is. Halving its share until the strain ends takes a weighing of 20 s for each step.
 - Making its shards heavier would oscillate: once relieved, it looks deserted. Each node needs a stored capacity, and a way to learn that it has recovered, which is rule 2 over again with copies as the price.
