@@ -16,7 +16,7 @@ Three things had stood in the way of a remedy. Turns don't say how slow a host i
 | **The host queues, and runs far fewer turns in a busy second than the median** | Chosen. |
 
 A loop spends spare time on smaller batches, so the median's speed is underrated, and the slow host's overrated. The error is on the safe side: hosts at a third of the speed were put at 40 to 54%, and real ones at a quarter were put at 27%.
-A hot key makes many turns, so its host does not look slow. A backlog of reminders counts as turns, and as no queueing. A node has no verdict until it has run 10,000 turns.
+A hot key makes many turns, so its host does not look slow. A backlog of reminders counts as turns, and as no queueing. A node has no verdict until it has run 20,000 turns.
 
 ## The remedy
 
@@ -32,7 +32,7 @@ That answers the oscillation: nothing can tell that a whole trio has recovered, 
 
 A rest gives up all of a host's capacity, so it must pay: the host's speed has to be under three quarters of the share of hosts that would still lead. Among six, a trio rests only below 0.375.
 
-Shards are split only when their guests queue in turn. The first version halved them once for each 4 s of that, and was still at halves after 20 s, because each round also waited for its copies. It now goes straight to the size for which the median host has room.
+Shards are split only when their guests queue in turn. That takes 8 s, since a split can't be undone. The first version halved them once for each 4 s, and was still at halves after 20 s, because each round also waited for its copies. It now goes straight to the size for which the median host has room.
 
 ## Figures
 
@@ -50,7 +50,7 @@ At the peak, on the simulation's model of the measured machines:
 
 | hosts, and how much slower the trio is | p99 before, ms | from 10 s on | what the directory did |
 | --- | --- | --- | --- |
-| 600 with 30 routers, 3 times | 168 | 164 to 175 | Nothing. |
+| 600 with 30 routers, 3 times | 168 | 172 to 184 | Nothing. |
 | 60 with a tenth of the load, 5 times, on an earlier build | 191 | 265 to 328 | Nothing. The trio was 99% busy, but little waited 10 ms. |
 | The same, 10 times | 135 | 158 to 175 | It rested the trio after 4 s, and made three copies. |
 

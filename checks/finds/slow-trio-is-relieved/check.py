@@ -12,7 +12,7 @@ from operating import QUICK_JVM, errors, overview, settled
 
 options = ["--provider", f"http://127.0.0.1:{BASE}", "--shards", 9, "--set", "shardsPerNode=1"]
 c = Cluster(nodes=9, options=options, jvm=QUICK_JVM)
-KEYS, TRIO, WARM = [f"w{i}" for i in range(450)], [3, 4, 5], 110_000
+KEYS, TRIO, WARM = [f"w{i}" for i in range(450)], [3, 4, 5], 220_000
 rounds, going, slow = [], True, True
 
 

@@ -152,10 +152,10 @@ final class NodeLoop implements Loop {
     return process.shortage();
   }
 
-  /** The JVM optimizes a method after 5,000 to 15,000 calls. */
+  /** The JVM optimizes a method after 5,000 to 15,000 calls, and that takes time too. */
   @Override
   public long turnsToWarmUp() {
-    return 10_000;
+    return 20_000;
   }
 
   @Override

@@ -29,6 +29,9 @@ final class Speeds {
   /** How long a node must lag, beyond the time in which it keeps up. A pause is over sooner. */
   private static final long EVIDENCE_MILLIS = 3500;
 
+  /** How long the stand-ins must queue before shards are split, which can't be undone. */
+  private static final long BEHIND_MILLIS = 8000;
+
   /** It is enough on trial, and beside a partner that is given a rest. */
   private static final long SUSPICION_MILLIS = 1500;
 
@@ -169,7 +172,7 @@ final class Speeds {
         (node, watch) ->
             watch.behind =
                 Math.clamp(
-                    watch.behind + (behind.contains(node) ? step : -step), 0, EVIDENCE_MILLIS));
+                    watch.behind + (behind.contains(node) ? step : -step), 0, BEHIND_MILLIS));
   }
 
   private final class Review {
@@ -245,6 +248,7 @@ final class Speeds {
       } else if (watch.behind >= EVIDENCE_MILLIS
           && watch.led.isEmpty()
           && watch.pace.outpaced()
+          && watch.pace.warm()
           && !watch.overworked
           && leading[node] <= Guests.OVERLOAD) {
         rest(Set.of(node), 0); // Its partners found it slow first, and can't lead for it too.
@@ -309,7 +313,7 @@ final class Speeds {
       Set<Integer> resting = new TreeSet<>();
       watches.forEach(
           (node, watch) -> {
-            if (watch.behind >= EVIDENCE_MILLIS && leading[node] > Guests.OVERLOAD) {
+            if (watch.behind >= BEHIND_MILLIS && leading[node] > Guests.OVERLOAD) {
               watch.behind = 0;
               state.topology().shardsOn(node).stream()
                   .filter(shard -> shard.nodes().getFirst().equals(node))

@@ -128,7 +128,7 @@ class SpeedsTest {
     Hosts hosts = new Hosts(48, FLAT_OUT);
     hosts.slowATrio(1 / 3.0);
 
-    hosts.run(45);
+    hosts.run(60);
 
     assertThat(hosts.rate()).isGreaterThan(0.88);
     assertThat(hosts.cluster.topology.shards()).hasSize(48 + 21);
@@ -165,6 +165,22 @@ class SpeedsTest {
       assertThat(hosts.relieved()).isEmpty();
       assertThat(hosts.cluster.orders).isZero();
     }
+  }
+
+  @Test
+  void aGuestIsOfTheHomeZone() {
+    PaperCluster cluster = new PaperCluster(30, 1, 5, n -> new Site("z" + n % 5 / 2, "", "m" + n));
+    cluster.nodes.replaceAll(node -> node.zone().equals("z0") ? node.atHome(1) : node);
+    cluster.settle();
+    Hosts hosts = new Hosts(cluster, 0.15);
+    hosts.slowATrio(0.2);
+
+    hosts.run(20);
+
+    assertThat(hosts.rate()).isEqualTo(0.15);
+    assertThat(cluster.topology.shards())
+        .allMatch(shard -> cluster.nodes.get(shard.nodes().getFirst()).home() == 1);
+    assertThat(cluster.mostCrowded).isZero();
   }
 
   @Test
