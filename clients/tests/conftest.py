@@ -1,6 +1,7 @@
 import cluster
 import drivers
 import pytest
+import workers
 
 
 @pytest.fixture(scope="session")
@@ -14,3 +15,9 @@ def node(tmp_path_factory):
 def client(request):
     with drivers.start(request.param) as driver:
         yield driver
+
+
+@pytest.fixture(scope="session")
+def database():
+    with workers.database() as started:
+        yield started

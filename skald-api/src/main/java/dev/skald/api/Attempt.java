@@ -1,5 +1,6 @@
 package dev.skald.api;
 
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 
@@ -15,6 +16,11 @@ public interface Attempt {
 
   /** Counts this action's attempts from 1, including any that a failed node may have made. */
   int number();
+
+  /** The node's clock, which is virtual in a test. Use it to date a signature. */
+  default Instant now() {
+    return Instant.now();
+  }
 
   /**
    * Sends a request on the node's pooled HTTP client. It fails if no answer comes in time.

@@ -60,7 +60,13 @@ final class HmacSignatures {
     };
   }
 
-  private static byte[] base64Key(String secret) {
+  /** The value of {@code webhook-signature} that {@link #standard} accepts. */
+  static String signStandard(String secret, String prefix, byte[] body) {
+    byte[] signature = sign(new SecretKeySpec(base64Key(secret), ALGORITHM), prefix, body);
+    return "v1," + Base64.getEncoder().encodeToString(signature);
+  }
+
+  static byte[] base64Key(String secret) {
     try {
       return Base64.getDecoder().decode(secret.replaceFirst("^whsec_", ""));
     } catch (IllegalArgumentException e) {

@@ -1,16 +1,20 @@
 package dev.skald.marketplace;
 
 import dev.skald.api.App;
+import dev.skald.api.RemoteService;
 import dev.skald.api.Service;
 import dev.skald.node.Skald;
 import java.net.URI;
 import java.time.Duration;
 
-/** The application. Its settings are {@code --app partners=URL} and {@code --app grace=P3D}. */
+/**
+ * The application. Its settings are {@code --app partners=URL}, {@code grace=P3D}, {@code
+ * loyalty=URL} and {@code loyaltySecret=BASE64}.
+ */
 public final class Marketplace {
   private Marketplace() {}
 
-  public static App app(URI partners, Duration grace) {
+  public static App app(URI partners, Duration grace, Loyalty loyalty) {
     return App.named("marketplace")
         .object("listing", new Listing("", 0, 0, 0))
         .object("wallet", new Wallet(0))
@@ -21,6 +25,8 @@ public final class Marketplace {
         .service(
             Service.of("courier", Courier.class, new Courier(partners))
                 .withKeyLifetime(Duration.ofHours(3)))
+        .service(RemoteService.of("loyalty", Loyalty.class, loyalty))
+        .saga(Reward.SAGA)
         .saga(Order.WITHOUT_REVIEW)
         .saga(Order.SAGA)
         .saga(Purchase.SAGA)
@@ -44,6 +50,10 @@ public final class Marketplace {
   public static void main(String[] args) {
     Skald.run(
         args,
-        config -> app(URI.create(config.app("partners")), Duration.parse(config.app("grace"))));
+        config ->
+            app(
+                URI.create(config.app("partners")),
+                Duration.parse(config.app("grace")),
+                new Loyalty(URI.create(config.app("loyalty")), config.app("loyaltySecret"))));
   }
 }

@@ -44,6 +44,7 @@ class FaultsTest {
                   pick(sim, List.of("anvil", "anvil", "hat")), sim.random().nextInt(1, 3)));
       Order order =
           new Order(pick(sim, Market.BUYERS), pick(sim, CARDS), pick(sim, ADDRESSES), lines);
+      market.reward(prefix + i, new Reward(order.buyer(), 15, pick(sim, Market.SELLERS)));
       SagaRun<Long> run = market.order(plan, prefix + i, order);
       sim.advance(Duration.ofMillis(sim.random().nextInt(1, 500)));
       if (sim.random().nextInt(6) == 0) {

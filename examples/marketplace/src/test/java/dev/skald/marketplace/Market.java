@@ -7,6 +7,7 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.marketplace.demo.FakePartners;
 import dev.skald.testkit.FakeResponse;
+import dev.skald.testkit.FakeWorker;
 import dev.skald.testkit.Follower;
 import dev.skald.testkit.SagaRun;
 import dev.skald.testkit.SagaRun.Status;
@@ -26,6 +27,7 @@ final class Market {
   static final Saga<Fee, Boolean> FEE = Fee.saga(GRACE);
   static final long FEE_CENTS = 900;
   static final long DEPOSIT = 10_000;
+  static final int POINTS = 100;
   static final int UNITS = 12;
   static final List<String> BUYERS = List.of("ada", "bob");
   static final List<String> SELLERS = List.of("potter", "smith", "closed");
@@ -37,19 +39,23 @@ final class Market {
               "hat", new Listing.Open("closed", 2_000, UNITS)));
 
   private static final URI PARTNERS = URI.create("https://partners.example");
+  private static final Loyalty LOYALTY =
+      new Loyalty(URI.create("https://loyalty.example"), "A".repeat(32));
 
   final FakePartners partners = new FakePartners();
   private final Sim sim;
   private final Map<String, Order> orders = new TreeMap<>();
   private final Map<String, Payroll> payrolls = new TreeMap<>();
   private final List<SagaRun<Boolean>> fees = new ArrayList<>();
+  private final FakeWorker loyalty = new FakeWorker();
+  private final Map<String, Reward> rewards = new TreeMap<>();
   private final Follower<Follower.Change<Listing>> listingFeed;
   private final Follower<Follower.Ended> orderFeed;
   private final Map<String, Listing> listingsInFeed = new TreeMap<>();
   private final List<String> outcomesInFeed = new ArrayList<>();
 
   static App app() {
-    return Marketplace.app(PARTNERS, GRACE);
+    return Marketplace.app(PARTNERS, GRACE, LOYALTY);
   }
 
   Market(Sim sim) throws Refusal {
@@ -61,6 +67,7 @@ final class Market {
           var answer = partners.answer(request.path(), key, request.body());
           return FakeResponse.json(answer.status(), answer.text());
         });
+    sim.serve(LOYALTY.endpoint().getHost(), loyalty.step(Loyalty.Redeem.class, this::redeem));
     listingFeed = sim.follow(Listing.class);
     orderFeed = sim.follow(Order.SAGA);
     for (String buyer : BUYERS) {
@@ -91,11 +98,32 @@ final class Market {
     return fees.getLast();
   }
 
+  SagaRun<Long> reward(String id, Reward reward) {
+    rewards.put(id, reward);
+    return sim.start(Reward.SAGA, id, reward);
+  }
+
+  private Loyalty.Credit redeem(Loyalty.Redeem step) throws Refusal {
+    if (redeemed() + step.points() > POINTS) {
+      throw new Refusal("too few points");
+    }
+    return new Loyalty.Credit(step.points());
+  }
+
+  /** A point is worth a cent, and the buyers share one stock of them. */
+  long redeemed() {
+    return loyalty.inEffect(Loyalty.Redeem.class).stream().mapToLong(Loyalty.Redeem::points).sum();
+  }
+
   private void auditMoney() {
+    long rewarded =
+        completed(Reward.SAGA, rewards).stream().mapToLong(id -> rewards.get(id).points()).sum();
+    assertEquals(rewarded, redeemed());
     long inWallets = BUYERS.stream().mapToLong(key -> sim.state(Wallet.class, key).cents()).sum();
     long owed = SELLERS.stream().mapToLong(this::owed).sum();
     long earned = FEE_CENTS * fees.stream().filter(fee -> fee.status() == Status.COMPLETED).count();
-    assertEquals(BUYERS.size() * DEPOSIT + partners.balance(), inWallets + owed + earned);
+    assertEquals(
+        BUYERS.size() * DEPOSIT + partners.balance(), inWallets + owed + earned - rewarded);
 
     LISTINGS.forEach(
         (key, listing) -> {

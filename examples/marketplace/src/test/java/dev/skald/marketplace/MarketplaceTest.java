@@ -45,6 +45,17 @@ class MarketplaceTest {
   }
 
   @Test
+  void pointsComeBackIfTheBankRefusesTheReward() {
+    assertEquals(60, market.reward("r1", new Reward("ada", 60, "ada")).result(Long.class));
+    assertEquals(Status.COMPENSATED, market.reward("r2", new Reward("ada", 40, "closed")).await());
+    var greedy = market.reward("r3", new Reward("ada", 41, "ada"));
+
+    assertEquals(Status.COMPENSATED, greedy.await());
+    assertEquals("too few points", greedy.reason());
+    assertEquals(60, market.redeemed());
+  }
+
+  @Test
   void oneSoldOutLineUndoesTheOthers() {
     assertEquals(Status.COMPLETED, order("all", "visa", new Purchase("mug", Market.UNITS)).await());
     var late = order("late", "visa", ANVIL, MUG);

@@ -15,6 +15,7 @@ import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -175,6 +176,11 @@ final class AttemptHandle implements Attempt {
   @Override
   public synchronized String idempotencyKey() {
     return repeats.actionKey();
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.ofEpochMilli(flight.loop.wallMillis());
   }
 
   @Override

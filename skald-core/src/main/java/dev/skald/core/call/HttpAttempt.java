@@ -16,6 +16,7 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
@@ -180,6 +181,11 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   @Override
   public String idempotencyKey() {
     return repeats.actionKey();
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.ofEpochMilli(loop.wallMillis());
   }
 
   @Override

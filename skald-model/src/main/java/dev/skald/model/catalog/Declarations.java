@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Reads an application's classes at start-up. */
-final class Declarations {
+public final class Declarations {
   private Declarations() {}
 
   /** The records nested in {@code outer} that implement {@code kind}, by name. */
@@ -73,7 +73,7 @@ final class Declarations {
         .filter(field -> field.getType() == Keyed.class && Modifier.isStatic(field.getModifiers()));
   }
 
-  static String storedName(Class<?> type) {
+  public static String storedName(Class<?> type) {
     Named named = type.getAnnotation(Named.class);
     String simple = type.getSimpleName();
     return named != null

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpServer;
 import dev.skald.api.App;
 import dev.skald.client.SkaldClient;
+import dev.skald.marketplace.Loyalty;
 import dev.skald.marketplace.Marketplace;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,6 +28,8 @@ public final class Demo {
     LocalCluster cluster = new LocalCluster(args[0], Path.of(args[2]));
     int port = Integer.parseInt(args[3]);
     URI outside = URI.create("http://127.0.0.1:" + port);
+    // The tour redeems no points, so nothing listens there. The README says how to try that.
+    Loyalty loyalty = new Loyalty(outside.resolve("/loyalty"), "A".repeat(32));
     FakePartners partners = new FakePartners();
     Collection<String> spans = ConcurrentHashMap.newKeySet();
     HttpServer server = serve(outside, partners, spans);
@@ -39,8 +42,10 @@ public final class Demo {
           "--memory=1GiB",
           "--app=partners=" + outside,
           "--app=grace=" + GRACE,
+          "--app=loyalty=" + loyalty.endpoint(),
+          "--app=loyaltySecret=" + loyalty.secret(),
           "--set=traces=" + outside);
-      App app = Marketplace.app(outside, GRACE);
+      App app = Marketplace.app(outside, GRACE, loyalty);
       try (SkaldClient skald = SkaldClient.connect(app, cluster.nodes(), cluster.adminToken())) {
         new Tour(skald, cluster, partners, spans).run();
       } finally {
