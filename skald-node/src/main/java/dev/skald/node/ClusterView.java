@@ -62,7 +62,13 @@ final class ClusterView {
                     var latency = node.metrics.requests().latency();
                     long now = millis();
                     byte[] vitals =
-                        sampler.sample(node.healthy(), node.steady(), shards, latency, now);
+                        sampler.sample(
+                            node.healthy(),
+                            node.steady(),
+                            shards,
+                            latency,
+                            node.metrics.tallies(),
+                            now);
                     node.host.vitals().post(vitals, now);
                   },
                   OffLoop.THREADS);

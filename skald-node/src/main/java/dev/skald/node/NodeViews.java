@@ -165,6 +165,7 @@ final class NodeViews implements Views {
               .put("connections", node.server.connections())
               .put("requests", latency.count())
               .put("abandonedThreads", node.abandonedThreads());
+          view.putPOJO("tallies", node.metrics.tallies());
           return Answer.json(view.putPOJO("latency", latency).putPOJO("shards", shards));
         });
   }

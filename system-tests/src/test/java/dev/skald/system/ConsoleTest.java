@@ -165,6 +165,24 @@ class ConsoleTest {
   }
 
   @Test
+  void aSlowProviderShowsInTheTimesOfSagasAndServicesBesideRefusedStarts() throws Exception {
+    shop.client().send(new Stock.Restock(1), "slow");
+    signIn("adminToken");
+    assertThat(part(".tile", "Turns/s").locator("strong")).hasText(Pattern.compile("^\\d"));
+    shop.setProvider("{\"latencyMedianMs\": 1500}");
+    try {
+      shop.client().start(SAGA, "slow", Shop.cart("slow", "GB"));
+      assertThatThrownBy(() -> shop.client().start(SAGA, "slow", Shop.cart("other", "GB")));
+      assertThat(part(".card", "Starts/s")).containsText("409 Conflict");
+      Pattern seconds = Pattern.compile("\\d (s|min)$");
+      assertThat(part(".card:has-text('Attempts/s') tr", "payments")).hasText(seconds);
+      assertThat(part(".card:has-text('99% within') tr", "checkout")).hasText(seconds);
+    } finally {
+      shop.setProviderFailing(false);
+    }
+  }
+
+  @Test
   void anObjectShowsExactNumbersAndPagesOfItsJournal() throws Refusal {
     shop.client().send(new Wallet.Deposit(9_007_199_254_740_993L), "rich");
     for (int i = 0; i < 26; i++) {
@@ -189,6 +207,7 @@ class ConsoleTest {
     part("nav a", "Stalled").click();
     Locator row = part("tr", "checkout/" + MARKUP);
     assertThat(row).containsText("500");
+    assertThat(row).containsText("Step charge");
     row.getByText("Retry").click();
     assertThat(page.locator("#toast")).containsText("Trying checkout/" + MARKUP);
     page.onceDialog(Dialog::accept);
@@ -788,6 +807,8 @@ class ConsoleTest {
       page.getByLabel("The service carried it out").check();
       assertThat(page.locator("#resolve-needs"))
           .containsText("its String as JSON, in the form \"a\"");
+      assertThat(page.locator("#resolve-needs")).containsText("dev.skald.tidewell.Payments.Charge");
+      assertThat(page.locator("#resolve-owner")).hasText("Step charge of checkout/found");
       page.getByLabel("Its result").fill("{}");
       page.locator("dialog button.primary").click();
       assertThat(page.locator("dialog .problem")).containsText("needs a result in the form");

@@ -28,6 +28,7 @@ final class ResolutionsFile {
           "undone",
           "afterAttempt",
           "what",
+          "step",
           "body",
           "otherKeys",
           "reason",

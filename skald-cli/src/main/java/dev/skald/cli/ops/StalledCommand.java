@@ -20,6 +20,7 @@ final class StalledCommand extends ListingCommand {
         "Nothing is stalled.",
         new Column("OWNER", row -> Text.of(row.path("type")) + "/" + Text.of(row.path("key"))),
         Column.field("WHAT", "what"),
+        Column.field("STEP", "step"),
         new Column("FOR", row -> Text.age(row.path("since"))),
         Column.field("FAILURES", "failures"),
         new Column("REASON", StalledCommand::reason));

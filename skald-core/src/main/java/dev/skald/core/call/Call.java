@@ -8,6 +8,7 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
@@ -131,21 +132,23 @@ public record Call(
     }
   }
 
+  /** The call that the list of stalled work has as that item. */
+  public static Call listedAs(BatchContext context, StalledWork.Item item) {
+    return context.rows.require(new Key(item.work()), Call::read);
+  }
+
   /**
-   * The present action of the call in that row as JSON, if a restore has put it in doubt, so that
-   * an operator can look it up by what it does. Otherwise, or if that is long, no bytes.
+   * Its present action as JSON, if a restore has put it in doubt, so that an operator can look it
+   * up by what it does. Otherwise, or if that is long, no bytes.
    */
-  public static byte[] bodyToShow(BatchContext context, Key row) {
-    if (!context.restores.ever()) {
-      return Bytes.EMPTY;
-    }
-    Call call = context.rows.require(row, Call::read);
-    Successor successor = call.history.trail().successor();
-    byte[] body = successor == null ? call.body : successor.body();
+  public byte[] bodyToShow(BatchContext context) {
+    Successor successor = history.trail().successor();
+    byte[] shown = successor == null ? body : successor.body();
     boolean doubted =
-        call.epoch < context.restores.latest()
-            || call.id.status() == CallKey.Status.MAY_HAVE_ANOTHER;
-    return doubted && body.length <= MOST_SHOWN ? Stored.json(body) : Bytes.EMPTY;
+        context.restores.ever()
+            && (epoch < context.restores.latest()
+                || id.status() == CallKey.Status.MAY_HAVE_ANOTHER);
+    return doubted && shown.length <= MOST_SHOWN ? Stored.json(shown) : Bytes.EMPTY;
   }
 
   /** The bytes of whatever in it can be large. */

@@ -124,6 +124,7 @@ enum Choice {
       JsonObject result =
           new JsonObject()
               .text("type", type.getRawClass().getSimpleName())
+              .text("returnedBy", action.type().getName().replace('$', '.'))
               .json("example", Json.write(example));
       json.json("result", result.toBytes());
     }

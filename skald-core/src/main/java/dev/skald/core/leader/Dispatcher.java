@@ -274,7 +274,8 @@ final class Dispatcher {
     }
     JsonObject json = item.describe();
     if (item.kind() == StalledWork.Kind.CALL) {
-      json.json("body", Call.bodyToShow(context, new Key(item.work())));
+      Call call = Call.listedAs(context, item);
+      json.text("step", sagas.stepOf(call)).json("body", call.bodyToShow(context));
       json.json("otherKeys", sagas.otherKeys(item.owner()));
     }
     return sagas.addStatus(item.owner(), json);

@@ -316,6 +316,15 @@ public final class SagaEngine {
     return saga == null ? json : markDecided(saga, json.text("status", saga.status.label));
   }
 
+  /** The name of the step, fallback or round that makes the call. Empty if no saga waits for it. */
+  public String stepOf(Call call) {
+    SagaRow saga = call.purpose() == Call.Purpose.ACTION ? null : store.load(call.owner());
+    int index = call.key().branch();
+    return saga == null || index >= saga.branches.size()
+        ? ""
+        : planner.tryName(saga, saga.branches.get(index));
+  }
+
   /** As JSON, the calls that a lost cluster may have made in place of this saga's, or no bytes. */
   public byte[] otherKeys(Address owner) {
     SagaRow saga = store.load(owner);

@@ -19,7 +19,7 @@ public record ProblemDocument(String title, int status, String detail) {
         && body.path("detail").isString();
   }
 
-  private static String title(int status) {
+  public static String title(int status) {
     return switch (status) {
       case 401 -> "Not authenticated";
       case 403 -> "Not allowed";

@@ -185,7 +185,7 @@ public final class Api implements Router {
           body,
           answer -> {
             long end = System.nanoTime();
-            meters.served(kind, answer.status(), end - start);
+            meters.served(kind, answer.status(), answer.body(), end - start);
             done.accept(retryAfter.apply(answer, end));
           });
     };

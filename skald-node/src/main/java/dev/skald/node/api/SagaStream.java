@@ -120,7 +120,7 @@ final class SagaStream implements WebSocket.Listener {
       reject(item, Answer.problem(503, "This node has no room for the answer"), began);
       return;
     }
-    meters.served(item.starts ? Kind.START : Kind.READ, status, System.nanoTime() - began);
+    meters.served(item.starts ? Kind.START : Kind.READ, status, body, System.nanoTime() - began);
     socket
         .answer(item.body.length, ANSWER_HEAD + body.length)
         .writeInt(item.id)

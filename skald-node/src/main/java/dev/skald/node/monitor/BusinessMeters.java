@@ -11,6 +11,9 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -105,11 +108,32 @@ final class BusinessMeters implements MultiCollector {
     return histogram.build();
   }
 
-  private HistogramDataPointSnapshot series(int position) {
+  /** Those of sagas and attempts, as {@link Tallies} has them. */
+  Map<String, double[]> timings() {
+    Map<String, double[]> timings = new TreeMap<>();
+    for (int i = 0; i < measures.size(); i++) {
+      Measure measure = measures.get(i);
+      if (measure.kind() != Kind.STEP) {
+        String kind = measure.kind().name().toLowerCase(Locale.ROOT);
+        Tallies.put(
+            timings,
+            String.join(" ", kind, measure.owner(), measure.outcome()),
+            Arrays.stream(cells(i)).asDoubleStream().toArray());
+      }
+    }
+    return timings;
+  }
+
+  private long[] cells(int position) {
     long[] cells = new long[WIDTH];
     for (OfThread thread : threads) {
       Arrays.setAll(cells, i -> cells[i] + thread.cells().getOpaque(position * WIDTH + i));
     }
+    return cells;
+  }
+
+  private HistogramDataPointSnapshot series(int position) {
+    long[] cells = cells(position);
     double[] bounds =
         IntStream.range(0, BUCKETS).mapToDouble(BusinessMeters::boundSeconds).toArray();
     return HistogramDataPointSnapshot.builder()

@@ -60,6 +60,10 @@ public final class Metrics implements Observer, AutoCloseable {
     return requests;
   }
 
+  public Tallies tallies() {
+    return new Tallies(business.timings(), requests.refusedStarts());
+  }
+
   public void gauge(String name, LongSupplier level) {
     Gauge.builder(name, level::getAsLong).register(registry);
   }

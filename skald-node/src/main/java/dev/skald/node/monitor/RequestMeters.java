@@ -1,5 +1,7 @@
 package dev.skald.node.monitor;
 
+import dev.skald.model.json.Json;
+import dev.skald.model.json.ProblemDocument;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -7,8 +9,12 @@ import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.regex.Pattern;
 
 /** Times and counts clients' requests, with no look-up or allocation for each. */
 public final class RequestMeters {
@@ -24,7 +30,13 @@ public final class RequestMeters {
   /** All kinds but OTHER together: {@code counts[i]} took at most {@code boundsMillis[i]}. */
   public record Latency(double[] boundsMillis, long[] counts, long count, double sumMillis) {}
 
+  private static final int MOST_REASONS = 50;
+
+  /** As in "it needs stock/lamp, which is too far behind". */
+  private static final Pattern KEY = Pattern.compile("/.*(?=, )", Pattern.DOTALL);
+
   private final MeterRegistry registry;
+  private final Map<String, Counter> refusedStarts = new ConcurrentHashMap<>();
   private final List<Timer> timers;
   private final AtomicReferenceArray<Counter> byStatus = new AtomicReferenceArray<>(1000);
 
@@ -41,9 +53,33 @@ public final class RequestMeters {
             .toList();
   }
 
-  public void served(Kind kind, int status, long nanos) {
+  public void served(Kind kind, int status, byte[] body, long nanos) {
     timers.get(kind.ordinal()).record(nanos, TimeUnit.NANOSECONDS);
     answered(status);
+    if (kind == Kind.START && status >= 400 && status != 503) {
+      String reason = reasonFor(status, body);
+      boolean named = refusedStarts.size() < MOST_REASONS || refusedStarts.containsKey(reason);
+      refusedStarts.computeIfAbsent(named ? reason : "other reasons", this::refusals).increment();
+    }
+  }
+
+  /** Has nothing of a client's, such as an object's key. Only a 429 gives Skald's own words. */
+  private static String reasonFor(int status, byte[] body) {
+    if (status != 429) {
+      return status + " " + ProblemDocument.title(status);
+    }
+    String detail = Json.read(body, ProblemDocument.class).detail();
+    return detail.contains("/") ? KEY.matcher(detail).replaceFirst("/*") : detail;
+  }
+
+  private Counter refusals(String reason) {
+    return registry.counter("skald.starts.refused", "reason", reason);
+  }
+
+  Map<String, double[]> refusedStarts() {
+    Map<String, double[]> counts = new TreeMap<>();
+    refusedStarts.forEach((reason, counter) -> Tallies.put(counts, reason, counter.count()));
+    return counts;
   }
 
   public void answered(int status) {

@@ -3,6 +3,7 @@ package dev.skald.node.monitor;
 import dev.skald.core.shard.ShardStatus;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.DoubleBinaryOperator;
 
 /**
@@ -25,16 +26,27 @@ record Vitals(
    * @param within the requests that took at most each of {@link Metrics#BOUNDS_MILLIS}
    */
   record Traffic(
-      double turns, double completed, double compensated, double requests, double[] within) {
-    static final Traffic NONE = new Traffic(0, 0, 0, 0, new double[Metrics.BOUNDS_MILLIS.length]);
+      double turns,
+      double completed,
+      double compensated,
+      double requests,
+      double[] within,
+      Tallies tallies) {
+    Traffic {
+      tallies = Objects.requireNonNullElse(tallies, Tallies.NONE); // Release 0.5.0 sends none.
+    }
 
-    static Traffic soFar(List<ShardStatus> shards, RequestMeters.Latency latency) {
+    static final Traffic NONE =
+        new Traffic(0, 0, 0, 0, new double[Metrics.BOUNDS_MILLIS.length], Tallies.NONE);
+
+    static Traffic soFar(List<ShardStatus> shards, RequestMeters.Latency latency, Tallies tallies) {
       return new Traffic(
           total(shards, "turns"),
           total(shards, "sagasCompleted"),
           total(shards, "sagasCompensated"),
           (double) latency.count(),
-          Arrays.stream(latency.counts()).asDoubleStream().toArray());
+          Arrays.stream(latency.counts()).asDoubleStream().toArray(),
+          tallies);
     }
 
     private static double total(List<ShardStatus> shards, String counter) {
@@ -49,7 +61,8 @@ record Vitals(
           how.applyAsDouble(completed, other.completed),
           how.applyAsDouble(compensated, other.compensated),
           how.applyAsDouble(requests, other.requests),
-          combined);
+          combined,
+          tallies.combine(other.tallies, how));
     }
   }
 }

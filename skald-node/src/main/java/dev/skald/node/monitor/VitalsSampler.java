@@ -23,8 +23,9 @@ public final class VitalsSampler {
       boolean steady,
       List<ShardStatus> shards,
       RequestMeters.Latency latency,
+      Tallies tallies,
       long now) {
-    Traffic soFar = Traffic.soFar(shards, latency);
+    Traffic soFar = Traffic.soFar(shards, latency, tallies);
     long millis = Math.max(1, now - sampledAt);
     // A total falls when a replica moves away.
     Traffic rates =

@@ -5,6 +5,7 @@ import { card, el, legend, link, meter, muted, table } from "./dom.js";
 import { compact, count, duration, instant } from "./format.js";
 import { sum } from "./rates.js";
 import { nodesCard, rebalancingNotices, totalsOf } from "./shards.js";
+import { refusalsCard, sagasCard, servicesCard } from "./tallies.js";
 import { pausedNotices, stalledCauses, stalledTable } from "./work.js";
 
 const tile = (label, value, note, tone = "") =>
@@ -27,15 +28,18 @@ export function overviewPage(state) {
     el("div.tiles",
       tile("Healthy nodes", `${healthy} of ${nodes}`, `${shards - leaderless.length} of ${shards} shards led`, health),
       tile("Sagas ended/s", count(now.completed + now.compensated), `${count(now.compensated)} of them undone`),
+      tile("Saga time, mean", duration(now.sagaMean), `99% within ${duration(now.sagaP99)}`),
       tile("Turns/s", count(now.turns), `from ${count(now.requests)} requests/s`),
-      tile("Latency, p99", duration(now.p99), `median ${duration(now.p50)}`),
+      tile("Latency, p99", duration(now.p99), `of requests; median ${duration(now.p50)}`),
       tile("Outside calls", count(sum(led, (shard) => shard.gauges.callsInFlight)), "in flight now"),
       tile("Stalled", counted.text, "failing, or awaiting you", counted.total ? "warn" : ""),
       archiveTile(cluster)),
     el("div.columns.three",
-      graph("Sagas a second", compact, ["completed", "accent", "completed"], ["compensated", "warn", "undone"]),
+      graph("Sagas a second", compact, ["completed", "accent", "completed"], ["compensated", "warn", "undone"],
+        ["refused", "bad", "refused"]),
       graph("Throughput a second", compact, ["turns", "accent", "turns"], ["requests", "second", "requests"]),
       graph("Request latency", duration, ["p50", "accent", "median"], ["p99", "second", "p99"])),
+    el("div.columns.three", sagasCard(history.samples), servicesCard(history.samples), refusalsCard(history.samples)),
     el("div.columns.wide-first",
       el("div.stack",
         nodesCard(state),

@@ -1,6 +1,7 @@
 // Turns the nodes' running totals into rates and percentiles, by comparing successive views.
 
 import { WINDOW_MILLIS } from "./chart.js";
+import { timingOf } from "./tallies.js";
 
 export const sum = (items, valueOf) => items.reduce((total, item) => total + (valueOf(item) ?? 0), 0);
 
@@ -44,7 +45,10 @@ function change(before, now) {
   const seconds = (now.stats.uptimeMillis - before.stats.uptimeMillis) / 1000;
   const rate = (valueOf) => Math.max(0, valueOf(now) - valueOf(before)) / seconds;
   const counter = (name) => rate((node) => sum(node.shards, (shard) => shard.counters[name]));
+  const tallies = (field) => Object.fromEntries(Object.entries(now.tallies?.[field] ?? {}).map(([name, cells]) =>
+    [name, cells.map((_, i) => rate((node) => node.tallies?.[field][name]?.[i] ?? 0))]));
   return {
+    tallies: { timings: tallies("timings"), refusedStarts: tallies("refusedStarts") },
     turns: counter("turns"),
     completed: counter("sagasCompleted"),
     compensated: counter("sagasCompensated"),
@@ -58,8 +62,16 @@ function total(time, changes, bounds) {
   const all = (name) => sum(changes, (each) => each[name]);
   const within = bounds.map((_, i) => sum(changes, (each) => each.within[i]));
   const requests = all("requests");
+  const tallies = (field) => changes.flatMap((each) => Object.entries(each.tallies?.[field] ?? {}));
+  const [timings, refusedStarts] = [tallies("timings"), tallies("refusedStarts")];
+  const sagas = timingOf(timings, "saga ");
   return {
     time,
+    timings,
+    refusedStarts,
+    refused: sum(refusedStarts, ([, cells]) => cells[0]),
+    sagaMean: sagas.mean,
+    sagaP99: sagas.p99,
     requests,
     turns: all("turns"),
     completed: all("completed"),

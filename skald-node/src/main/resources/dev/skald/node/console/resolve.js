@@ -75,8 +75,9 @@ function offer({ choices = [], barred = [], result = null, action = "" }, note) 
   needs.hidden = !result;
   fields.result.placeholder = result ? JSON.stringify(result.example) : "";
   show(document.getElementById("resolve-needs"), result && [
-    "Give what ", el("code", action), " would have returned, since later work uses it: its ", el("code", result.type),
-    " as JSON, in the form ", el("code", JSON.stringify(result.example)), "."]);
+    "Give what ", el("code", action), " would have returned: its ", el("code", result.type),
+    " as JSON, in the form ", el("code", JSON.stringify(result.example)), ". That is not the service's whole answer, but what ",
+    el("code", result.returnedBy ?? action), " takes from it, often the id of what was made. Any undo and later work will use it."]);
   const reasons = new Set(barred.map(({ reason }) => `${reason[0].toUpperCase()}${reason.slice(1)}.`));
   show(document.getElementById("resolve-barred"), [note, ...reasons].map((text) => text && el("p", text)));
 }
@@ -111,7 +112,7 @@ function ask(row) {
   const owner = nameOf(type, key);
   startOver("");
   fields.record.disabled = false;
-  show(document.getElementById("resolve-owner"), owner);
+  show(document.getElementById("resolve-owner"), row.step ? `Step ${row.step} of ${owner}` : owner);
   show(document.getElementById("resolve-call"), call);
   showReason(row);
   dialog.showModal();

@@ -69,6 +69,7 @@ export async function stalledCalls(type, key) {
   if (!may("inspect")) return null;
   const { rows, next } = await list(["admin", "calls", type, key], "stalled", PAGE);
   return rows.length > 0 && card("Stalled calls", next && muted(`Only the first ${PAGE}`), table([
+    ...(rows.some((row) => row.step) ? [["Step", (row) => row.step]] : []),
     ["Idempotency key", (row) => el("code", row.call), "text"],
     ["Why", (row) => row.reason, "text"],
     ["For", (row) => age(row.since), "number"],
@@ -111,7 +112,7 @@ export function stalledTable(cluster, stalled, cursor, limit = PAGE) {
   return [
     table([
       ["Owner", (row) => [link(row.type, row.key), row.status && el("div.muted", row.status)], "text"],
-      ["Work", (row) => [el("div", row.reason), el("div.muted", row.what), inline(row.body)], "text"],
+      ["Work", (row) => [row.step && el("strong", `Step ${row.step}`), el("div", row.reason), el("div.muted", row.what), inline(row.body)], "text"],
       ["For", (row) => age(row.since), "number"],
       ["Failures", (row) => count(row.failures), "number"],
       ["", actions],
