@@ -246,8 +246,11 @@ final class Batch {
           throw wrong(400, "needs true or false for \"" + FIELDS.get(field) + '"');
         }
         refuseInvalid = json.bool();
-      } else if (json.peek() != '"' || (text[field] = json.string(lastText[field])).isEmpty()) {
-        throw wrong(400, "needs a string that is not empty for \"" + FIELDS.get(field) + '"');
+      } else {
+        text[field] = json.peek() == '"' ? json.string(lastText[field]) : "";
+        if (text[field].isEmpty()) {
+          throw wrong(400, "needs a string that is not empty for \"" + FIELDS.get(field) + '"');
+        }
       }
     }
     lastText = text;
