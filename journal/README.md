@@ -141,6 +141,7 @@ Read these first. Every other entry follows, by subject.
 | [Clients' keys in blocks](key-blocks.md) | Write keys once and merge only their hashes. It halved their cost in the store, but an event gained just 5%. |
 | [What an event costs](cost-of-an-event.md) | The profile is flat, and building each checkpoint once would save under 1 µs of 31. |
 | [Background work](background-work.md) | The long tail came from compaction, a shrinking heap and stalled syncs, not from cold reads. |
+| [One pace for background work](yielding.md) | Copies, backups and old calls go as fast as live work lets them, above a floor. A join was slow because its node was cold. |
 | [Erasure](erasure.md) | Deleted bytes stay in many places unless a regular pass removes them. |
 | [Assumptions about libraries](library-assumptions.md) | Our assumptions held on the normal path, and failed on the paths after an error. |
 
