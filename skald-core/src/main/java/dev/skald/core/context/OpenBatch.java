@@ -118,15 +118,21 @@ public final class OpenBatch {
   }
 
   public boolean hasRoomFor(WorkClass work) {
+    return hasRoomFor(work, rows.weight());
+  }
+
+  /** A wide saga's row could fill a batch by itself, though each further change adds little. */
+  private boolean hasRoomFor(WorkClass work, long weight) {
     int most =
         work == WorkClass.BULK ? BULK_BYTES : work == WorkClass.NEW ? NEW_WORK_BYTES : MAX_BYTES;
-    return rows.weightBesideHeaviest() < most && hasRoomForAnswers();
+    return weight - rows.heaviest() < most && hasRoomForAnswers();
   }
 
   /** Whether both the batch and the node have room for another turn. */
   public boolean takes(WorkClass work) {
-    charge();
-    return hasRoomFor(work) && memory.pollForRoom();
+    long weight = rows.weight();
+    memory.hold(sealedBytes + weight + answerBytes);
+    return hasRoomFor(work, weight) && memory.pollForRoom();
   }
 
   /** Tells the node what the turns so far have taken. */

@@ -34,7 +34,6 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +68,7 @@ public final class Leader {
   private final StalledCensus census;
   private final SplitCleanup cleanup;
   private final List<Task> tasks;
+  private final List<Task> urgentTasks;
   private final List<Task> liveTasks;
   private final List<BulkSender> bulkSenders = new ArrayList<>();
 
@@ -153,8 +153,9 @@ public final class Leader {
             task(WorkClass.BULK, objects::anyToPurge, objects::purge),
             task(WorkClass.BULK, cleanup::hasWork, cleanup::run),
             bulkThatSends(surveys::hasWork, surveys::run));
-    liveTasks = tasks.stream().filter(task -> task.workClass() != WorkClass.BULK).toList();
 
+    urgentTasks = tasks.stream().filter(task -> task.workClass() == WorkClass.URGENT).toList();
+    liveTasks = tasks.stream().filter(task -> task.workClass() != WorkClass.BULK).toList();
     buildChange = new BuildChange(context, sagas, dispatcher::retry);
   }
 
@@ -323,11 +324,11 @@ public final class Leader {
   public boolean endRound(long nanos) {
     outbox.endRound();
     long now = context.loop.nanos();
-    long share = anyReady(WorkClass.URGENT::equals) ? nanos / PARTS_BEHIND_URGENT_WORK : nanos;
+    long share = anyReady(urgentTasks) ? nanos / PARTS_BEHIND_URGENT_WORK : nanos;
     context.slice.begin(WorkClass.RUNNING, now, now + share);
 
     dispatchCalls();
-    return context.slice.ranOut() || anyReady(work -> work != WorkClass.BULK);
+    return context.slice.ranOut() || anyReady(liveTasks);
   }
 
   private void dispatchCalls() {
@@ -341,9 +342,9 @@ public final class Leader {
     }
   }
 
-  private boolean anyReady(Predicate<WorkClass> which) {
+  private static boolean anyReady(List<Task> tasks) {
     for (int i = 0; i < tasks.size(); i++) {
-      if (which.test(tasks.get(i).workClass()) && tasks.get(i).ready()) {
+      if (tasks.get(i).ready()) {
         return true;
       }
     }
@@ -357,7 +358,7 @@ public final class Leader {
 
   /** Whether any of its queues could run now. */
   public boolean hasWork() {
-    return anyReady(any -> true);
+    return anyReady(tasks);
   }
 
   /** Whether a hand-over now would spoil a backup's attempt. */

@@ -19,13 +19,12 @@ import dev.skald.core.usercode.Failure;
 import dev.skald.core.watch.Watchers;
 import dev.skald.model.catalog.Address;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +71,7 @@ final class RequestQueue {
 
     Shares.@Nullable Place<Group> place;
     Prefetch rows = Prefetch.NONE;
+    int placeInBegun = -1;
     int next;
     int answered;
     long answerBytes;
@@ -138,7 +138,11 @@ final class RequestQueue {
     }
 
     private void send() {
-      begun.remove(this);
+      Group last = begun.removeLast();
+      if (placeInBegun < begun.size()) {
+        begun.set(placeInBegun, last);
+        last.placeInBegun = placeInBegun;
+      }
       send(Arrays.asList(responses));
     }
 
@@ -161,7 +165,10 @@ final class RequestQueue {
   private final Stoppages stoppages;
   private final HeaviestObject heaviest = new HeaviestObject();
   private final ArrayDeque<Group> waiting = new ArrayDeque<>();
-  private final Set<Group> begun = new LinkedHashSet<>();
+
+  /** The groups that have begun and are yet to be answered, in no order. */
+  private final List<Group> begun = new ArrayList<>();
+
   private long waitingBytes;
   private int waitingRequests;
 
@@ -325,6 +332,7 @@ final class RequestQueue {
     while (hasWork() && context.hasRoom()) {
       Group group = waiting.element();
       if (group.next == 0) {
+        group.placeInBegun = begun.size();
         begun.add(group);
         group.leavePlace();
       }
@@ -438,7 +446,7 @@ final class RequestQueue {
   void close(int leader) {
     begun.forEach(Group::interrupt);
     waiting.stream()
-        .filter(group -> !begun.contains(group))
+        .filter(group -> group.placeInBegun < 0)
         .forEach(group -> group.caller.notLeader(context.loop, leader, ""));
   }
 }

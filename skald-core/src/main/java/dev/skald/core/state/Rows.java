@@ -146,12 +146,9 @@ public final class Rows {
     return all;
   }
 
-  /**
-   * As {@link #weight}, without the heaviest row. A wide saga's row could fill a batch by itself,
-   * and yet each further change to it adds next to nothing.
-   */
-  public long weightBesideHeaviest() {
-    return weight() - heaviest;
+  /** The part of {@link #weight} that the heaviest row has. */
+  public long heaviest() {
+    return heaviest;
   }
 
   /** Rebuilds one kind of the committed resident work. Changes to it are not logged. */
