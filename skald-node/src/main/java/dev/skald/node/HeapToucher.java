@@ -24,7 +24,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class HeapToucher {
   private static final int PAGE = 4096;
-  private static final long STEP = 32L << 20;
+
+  /** One huge page. A longer step would hold up a busy loop that shares its core. */
+  private static final long STEP = 2L << 20;
   private static final int REST_FACTOR = 7;
   private static final VarHandle INTS =
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());

@@ -29,7 +29,7 @@ public final class OpenBatch {
   private static final long FILL_NANOS = 10_000_000;
 
   /** The work in a batch of this size costs several times as much as a commit does by itself. */
-  private static final int WORTHWHILE_BYTES = 16 << 10;
+  private static final int WORTHWHILE_BYTES = 64 << 10;
 
   /** Commits are {@link #flowing} after this many that were awaited, with no lull among them. */
   private static final int FLOWING_COMMITS = 16;

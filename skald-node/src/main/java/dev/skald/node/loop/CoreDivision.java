@@ -18,26 +18,32 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Divides a node's cores among its loops while they are busy, so that no two share one. Linux wakes
- * a loop wherever it finds room, and on a nearly full node that is often behind another loop. All
- * other threads may still use any core. See journal/a-core-for-each-loop.md.
+ * a loop wherever it finds room, and on a nearly full node that is often behind another loop. The
+ * log's writer, which wakes a thousand times a second, joins the loops without shards if there are
+ * any. All other threads may still use any core. See journal/a-core-for-each-loop.md.
  *
- * <p>A loop that is kept from its cores stops being busy, and is then free to move again.
+ * <p>Loops that are kept from their cores stop being busy, and are then freed.
  */
 public final class CoreDivision implements Runnable {
-  public static final long PERIOD_MILLIS = 250;
+  public static final long PERIOD_MILLIS = 100;
+
+  /** The cores stay divided for so many periods of a lull, since bursts find no time to do it. */
+  static final int LULL_PERIODS = 100;
 
   private static final Logger LOG = LoggerFactory.getLogger(CoreDivision.class);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  /** The cores are divided once the loops run for this share of their time, on average. */
+  /** Loops are busy if they run for this share of their time, on average. */
   private static final double BUSY = 0.5;
 
-  /** They stay so down to this share. */
-  private static final double QUIET = 0.4;
+  /** As much of the thread's name as the kernel keeps. */
+  private static final String LOG_WRITER = "skald-log-write";
 
   private final List<Reactor> loops;
+  private final int shardLoops;
   private final long[] cpuNanos;
   private long lookedAt = System.nanoTime();
+  private int periodsLeft;
   private boolean possible = Platform.isLinux();
 
   /** The cores of each thread that has been confined. */
@@ -46,9 +52,14 @@ public final class CoreDivision implements Runnable {
   /** The threads that have been seen to inherit no such cores. */
   private Set<Integer> free = Set.of();
 
-  /** Run it every {@link #PERIOD_MILLIS}, on a thread that may use all of the node's cores. */
-  public CoreDivision(List<Reactor> loops) {
+  /**
+   * Run it every {@link #PERIOD_MILLIS}, on a thread that may use all of the node's cores.
+   *
+   * @param shardLoops how many of the first {@code loops} hold shards
+   */
+  public CoreDivision(List<Reactor> loops, int shardLoops) {
     this.loops = loops;
+    this.shardLoops = shardLoops;
     cpuNanos = new long[loops.size()];
   }
 
@@ -73,13 +84,15 @@ public final class CoreDivision implements Runnable {
   }
 
   void follow(double busy) {
-    if (confined.isEmpty() && busy < BUSY) {
+    periodsLeft = busy >= BUSY ? LULL_PERIODS : Math.max(0, periodsLeft - 1);
+    if (periodsLeft == 0 && confined.isEmpty()) {
       return;
     }
     try {
       BitSet all = Affinity.of(NativeThreads.current());
-      boolean divides = busy >= QUIET && all.cardinality() >= loops.size();
-      change(divides ? divide(all) : Map.of(), all);
+      Set<Integer> threads = new HashSet<>(NativeThreads.all());
+      boolean divides = periodsLeft > 0 && all.cardinality() >= loops.size();
+      change(divides ? divide(all, threads) : Map.of(), all, threads);
     } catch (IOException | LastErrorException | LinkageError e) {
       possible = false;
       LOG.info("Busy loops may share a core, which slows requests: {}", e.toString());
@@ -87,36 +100,43 @@ public final class CoreDivision implements Runnable {
   }
 
   /** Deals out all the cores, so that loops have room to move on a machine that is shared. */
-  private Map<Integer, BitSet> divide(BitSet all) {
+  private Map<Integer, BitSet> divide(BitSet all, Set<Integer> threads) {
     int[] cores = all.stream().toArray();
     Map<Integer, BitSet> parts = new HashMap<>();
+    BitSet withoutShards = new BitSet();
     for (int i = 0; i < cores.length; i++) {
       LoopThread thread = loops.get(i % loops.size()).thread();
       if (thread != null && thread.kernelId != 0) {
         parts.computeIfAbsent(thread.kernelId, id -> new BitSet()).set(cores[i]);
+      }
+      withoutShards.set(cores[i], i % loops.size() >= shardLoops);
+    }
+    for (int thread : withoutShards.isEmpty() ? Set.<Integer>of() : threads) {
+      if (!free.contains(thread) && NativeThreads.nameOf(thread).startsWith(LOG_WRITER)) {
+        parts.put(thread, withoutShards);
       }
     }
     return parts;
   }
 
   /** It also frees the threads that loops have started meanwhile, and those that they have lost. */
-  private void change(Map<Integer, BitSet> parts, BitSet all) throws IOException {
-    Set<Integer> others = new HashSet<>(NativeThreads.all());
-    others.removeAll(parts.keySet());
-    for (Map.Entry<Integer, BitSet> part : parts.entrySet()) {
-      if (!part.getValue().equals(Affinity.of(part.getKey()))) {
-        Affinity.set(part.getKey(), part.getValue());
-      }
-    }
+  private void change(Map<Integer, BitSet> parts, BitSet all, Set<Integer> threads) {
+    parts.forEach(
+        (thread, cores) -> {
+          if (!cores.equals(Affinity.of(thread))) {
+            Affinity.set(thread, cores);
+          }
+        });
+    threads.removeAll(parts.keySet());
     // A thread that is freed here may have started another since the list was made.
     boolean anyFreed = false;
-    for (int thread : others) {
+    for (int thread : threads) {
       if (!free.contains(thread) && confined.containsValue(Affinity.of(thread))) {
         Affinity.set(thread, all);
         anyFreed = true;
       }
     }
-    free = others;
+    free = parts.isEmpty() ? Set.of() : threads;
     confined = parts.isEmpty() && anyFreed ? confined : parts;
   }
 }

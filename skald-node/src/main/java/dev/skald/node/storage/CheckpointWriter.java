@@ -102,7 +102,7 @@ final class CheckpointWriter {
             buffers,
             time,
             expiry.forWindows(time),
-            builders::hasQueuedThreads)) {
+            builders::getQueueLength)) {
       builders.acquireUninterruptibly();
       try {
         database.filters.refresh(database);

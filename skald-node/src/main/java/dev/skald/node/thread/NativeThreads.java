@@ -36,7 +36,8 @@ public final class NativeThreads {
     return Integer.parseInt(thread.getFileName().toString());
   }
 
-  private static String nameOf(int thread) {
+  /** The first 15 bytes of its name and a line's end, or empty if it has ended. */
+  public static String nameOf(int thread) {
     try {
       return Files.readString(THREADS.resolve(thread + "/comm"));
     } catch (IOException ended) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class CoreDivisionTest {
   private final TestLoops loops = new TestLoops(2).start();
-  private final CoreDivision division = new CoreDivision(loops.all);
+  private final CoreDivision division = new CoreDivision(loops.all, 1);
   private final BitSet all = ownCores();
 
   @BeforeEach
@@ -29,6 +29,7 @@ class CoreDivisionTest {
 
   @AfterEach
   void stop() {
+    endDivision();
     loops.close();
   }
 
@@ -54,9 +55,10 @@ class CoreDivisionTest {
     division.follow(0.45);
     assertThat(coresOf(0)).isEqualTo(all);
     division.follow(0.9);
-    division.follow(0.45);
-    assertThat(coresOf(0)).isNotEqualTo(all);
-    division.follow(0.1);
+    for (int i = 0; i < CoreDivision.LULL_PERIODS; i++) {
+      assertThat(coresOf(0)).isNotEqualTo(all);
+      division.follow(0.1);
+    }
     assertThat(coresOf(0)).isEqualTo(all).isEqualTo(coresOf(1));
   }
 
@@ -70,6 +72,25 @@ class CoreDivisionTest {
       division.follow(0.9);
       assertThat(pool.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
       assertThat(coresOf(0)).isEqualTo(inherited);
+    }
+  }
+
+  @Test
+  void theLogsWriterKeepsOffTheCoresOfShards() throws Exception {
+    try (ExecutorService writer =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("skald-log-writer").factory())) {
+      assertThat(writer.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+      division.follow(0.9);
+      division.follow(0.9);
+      assertThat(writer.submit(CoreDivisionTest::ownCores).get()).isEqualTo(coresOf(1));
+      endDivision();
+      assertThat(writer.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+    }
+  }
+
+  private void endDivision() {
+    for (int i = 0; i < CoreDivision.LULL_PERIODS; i++) {
+      division.follow(0);
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -32,6 +32,9 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
   }
 
   private static final long STRETCH_NANOS = 100_000;
+
+  /** With so many waiting, a stretch is longer than the kernel's time slice. */
+  private static final int MOST_WAITING = 4;
   private static final int ROWS_A_LOOK = 16;
   private static final int APPENDED_ROWS_A_LOOK = 256;
 
@@ -41,7 +44,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
   private final TableWriter.Buffers buffers;
   private final long time;
   private final long keptFrom;
-  private final BooleanSupplier awaited;
+  private final IntSupplier waiting;
   private final List<TableWriter> writers = new ArrayList<>();
   private final TableWriter rows;
   private final Map<Family, TableWriter> windowFiles = new LinkedHashMap<>();
@@ -63,13 +66,14 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
   private byte @Nullable [] replacedUpTo;
 
   private boolean replacesJournalRows;
+  private long stretchNanos = STRETCH_NANOS;
   private long yieldedAt = System.nanoTime();
   private int visited;
 
   /**
    * The files get names that start with {@code stem}. {@code time} has certainly passed, but only
-   * rows that expired before {@code keptFrom} may be left out. {@code awaited} says whether another
-   * checkpoint waits for this one.
+   * rows that expired before {@code keptFrom} may be left out. {@code waiting} counts the other
+   * checkpoints that wait to be built.
    */
   public CheckpointFiles(
       Database database,
@@ -78,7 +82,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
       TableWriter.Buffers buffers,
       long time,
       long keptFrom,
-      BooleanSupplier awaited)
+      IntSupplier waiting)
       throws RocksDBException {
     this.database = database;
     this.stem = stem;
@@ -86,7 +90,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
     this.buffers = buffers;
     this.time = time;
     this.keptFrom = keptFrom;
-    this.awaited = awaited;
+    this.waiting = waiting;
     rows = newWriter(settings.rowFiles);
   }
 
@@ -238,16 +242,16 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
 
   /**
    * A loop or the log's writer that wakes on this core would otherwise wait for milliseconds. But
-   * beside loops that never sleep, a thread that yields gets next to no time.
+   * beside loops that never sleep, a thread that yields so often gets next to no time, and one that
+   * never does halves a loop's speed. So it yields more rarely as more checkpoints wait.
    */
   @Override
   @SuppressWarnings("ThreadPriorityCheck")
   public void breathe() {
-    if (System.nanoTime() - yieldedAt > STRETCH_NANOS) {
-      if (!awaited.getAsBoolean()) {
-        Thread.yield();
-      }
+    if (System.nanoTime() - yieldedAt > stretchNanos) {
+      Thread.yield();
       yieldedAt = System.nanoTime();
+      stretchNanos = STRETCH_NANOS << 2 * Math.min(waiting.getAsInt(), MOST_WAITING);
     }
   }
 
