@@ -27,6 +27,7 @@ public final class HeapToucher {
 
   /** One huge page. A longer step would hold up a busy loop that shares its core. */
   private static final long STEP = 2L << 20;
+
   private static final int REST_FACTOR = 7;
   private static final VarHandle INTS =
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());

@@ -376,7 +376,10 @@ final class Node {
     chores.scheduleWithFixedDelay(
         trimmer, 0, NativeHeapTrimmer.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     chores.scheduleWithFixedDelay(
-        chore(new CoreDivision(reactors, config.router() ? reactors.size() : config.loops())), 0, CoreDivision.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        chore(new CoreDivision(reactors, config.router() ? reactors.size() : config.loops())),
+        0,
+        CoreDivision.PERIOD_MILLIS,
+        TimeUnit.MILLISECONDS);
     chores.scheduleWithFixedDelay(chore(() -> FileBudget.apply(server)), 0, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         () -> certificates.warnings(Instant.now()).forEach(LOG::warn), 0, 1, TimeUnit.DAYS);

@@ -35,6 +35,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
 
   /** With so many waiting, a stretch is longer than the kernel's time slice. */
   private static final int MOST_WAITING = 4;
+
   private static final int ROWS_A_LOOK = 16;
   private static final int APPENDED_ROWS_A_LOOK = 256;
 
