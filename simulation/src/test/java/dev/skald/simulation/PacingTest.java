@@ -171,10 +171,7 @@ class PacingTest {
     crashWithBacklog(market, 7500);
     market.drain();
 
-    OpenBug.expect(
-        "A shard can't use the room that other shards leave under the service's pace",
-        () -> assertThat(market.missedDeadlines()).as("%s", market).isLessThan(60),
-        () -> assertThat(market.missedDeadlines()).as("%s", market).isLessThan(750));
+    assertThat(market.missedDeadlines()).as("%s", market).isLessThan(60);
   }
 
   /** It comes slowly enough to fill the window only after three seconds. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.backup.Restores;
 import dev.skald.core.call.outgoing.Successor;
-import dev.skald.core.call.pacing.Pacer;
 import dev.skald.core.call.pacing.PermitAccount;
 import dev.skald.core.call.pacing.PermitServer;
 import dev.skald.core.channel.StepKey;
@@ -12,6 +11,7 @@ import dev.skald.core.context.Context;
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.lease.Lease;
 import dev.skald.core.metrics.Counters;
+import dev.skald.core.pace.ServicePace;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
@@ -187,7 +187,7 @@ public final class Calls implements CallIntake {
 
   private void noticePause() {
     long now = context.loop.millis();
-    if (now - ranAt > Pacer.HOLD_UP_MILLIS) {
+    if (now - ranAt > ServicePace.HOLD_UP_MILLIS) {
       throttles.forEach(throttle -> throttle.pacer.heldUp(now - ranAt, now));
     }
     ranAt = now;
@@ -707,6 +707,7 @@ public final class Calls implements CallIntake {
   public void close() {
     flights.stream().filter(flight -> !handedOver.contains(flight)).forEach(InFlightCall::orphan);
     for (Throttle throttle : throttles) {
+      throttle.pacer.close();
       if (throttle.permits != null) {
         throttle.permits.close(
             flights.stream().filter(flight -> flight.throttle.equals(throttle)).toList());

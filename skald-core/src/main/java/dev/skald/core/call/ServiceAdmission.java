@@ -1,6 +1,6 @@
 package dev.skald.core.call;
 
-import dev.skald.core.call.pacing.Pacer;
+import dev.skald.core.pace.ServicePace;
 import dev.skald.core.state.Key;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -138,7 +138,7 @@ final class ServiceAdmission {
   }
 
   private boolean isBehind(CallQueue queue) {
-    return calls.waitedMillis(queue) > Pacer.HOLD_UP_MILLIS;
+    return calls.waitedMillis(queue) > ServicePace.HOLD_UP_MILLIS;
   }
 
   /**

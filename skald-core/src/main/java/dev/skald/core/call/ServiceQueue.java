@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Retry;
-import dev.skald.core.call.pacing.Pacer;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
+import dev.skald.core.pace.Pacer;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;

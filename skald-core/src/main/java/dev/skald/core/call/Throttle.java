@@ -1,9 +1,10 @@
 package dev.skald.core.call;
 
 import dev.skald.core.call.pacing.BodyBudget;
-import dev.skald.core.call.pacing.Pacer;
 import dev.skald.core.context.Context;
 import dev.skald.core.memory.Use;
+import dev.skald.core.pace.Pacer;
+import dev.skald.core.pace.ServicePace;
 import dev.skald.core.state.Key;
 import dev.skald.model.catalog.ServiceModel;
 import java.util.ArrayList;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * back</em>: it waits in another queue, for the room that new calls leave.
  */
 final class Throttle {
-  /** Each new call earns held-back calls this part of a turn, so that they never starve. */
-  private static final double HELD_SHARE = 0.2;
-
   // The first size of the window for an action's new calls, and for each line of the other queues.
   private static final int NEW_WINDOW = 512;
   private static final int HELD_WINDOW = 64;
@@ -47,6 +45,9 @@ final class Throttle {
     CallQueue.HELD_ACTIONS,
     CallQueue.FAILING
   };
+
+  /** Held-back calls get a turn after so many new ones, so that they never starve. */
+  private static final int MOST_NEW_IN_A_ROW = 5;
 
   /** While sagas are about to miss their deadlines, other held-back calls get few turns. */
   private static final int MOST_STEPS_IN_A_ROW = 9;
@@ -90,7 +91,7 @@ final class Throttle {
   private long roundAt;
   private int inFlight;
   private int stepsInARow;
-  private double turnsOwed;
+  private int newInARow;
   private long nextReview = Long.MIN_VALUE;
 
   /** When a new call was last held back, on the loop's clock. */
@@ -132,10 +133,15 @@ final class Throttle {
                 10 * PROBE_MILLIS);
     long now = context.loop.millis();
     double share = context.shard.share();
-    double phase = share * context.shard.id() / (context.shard.end() - context.shard.id());
     pacer =
-        new Pacer(
-            calls.inheritedPace(), context.time.idleMillis(), share, phase, permits != null, now);
+        permits != null
+            ? Pacer.idle(share, now)
+            : new Pacer(
+                context.env.paces().of(service, now),
+                calls.inheritedPace(),
+                context.time.idleMillis(),
+                share,
+                now);
     old = new OldCalls(context, calls);
     admission = new ServiceAdmission(calls, perSecond * share, pacer.pace(), now);
   }
@@ -155,7 +161,7 @@ final class Throttle {
 
   /** Whether calls may be waiting for the pace. */
   boolean paced() {
-    return pacer.recovering() || (pacer.applies() && backlogMillis() > Pacer.HOLD_UP_MILLIS);
+    return pacer.recovering() || (pacer.applies() && backlogMillis() > ServicePace.HOLD_UP_MILLIS);
   }
 
   /**
@@ -271,11 +277,25 @@ final class Throttle {
                 .anyMatch(line -> calls.firstDue(line) != null && windowOf(line).open(now)));
   }
 
+  private boolean heldCallsAwaitPace(long now) {
+    for (int i = 0; calls.hasRowsToTry() && i < HELD.length; i++) {
+      for (CallLine line : calls.lines(HELD[i])) {
+        if (calls.firstDue(line) != null
+            && windowOf(line).open(now)
+            && mayRisk(HELD[i], windowOf(line))
+            && old.mayGo(line, now)) {
+          return bodies.hasRoom();
+        }
+      }
+    }
+    return false;
+  }
+
   void refused(int saga) {
     refused = true;
     long now = context.loop.millis();
     if (!admission.wasRefused(saga) && !congested(now)) {
-      pacer.demanded(now);
+      pacer.refused();
     }
     admission.refused(saga, now);
   }
@@ -291,7 +311,7 @@ final class Throttle {
   /** Begins a round of choices, and says whether it may have any to make. */
   boolean advance(Calls.Listener listener, long now) {
     roundAt = now;
-    if (calls.hasRowsToTry() || pacer.recovering()) {
+    if (pacer.recovering()) {
       pacer.advance(now);
     }
     if (now >= nextReview || calls.hasRowsToTry()) {
@@ -318,7 +338,7 @@ final class Throttle {
   private long reviewRetries(long now, ToLongFunction<Call> millisLeft) {
     long least = Long.MAX_VALUE;
     if ((!pacer.applies() && permits == null)
-        || calls.waitedMillis(CallQueue.RETRIES) <= Pacer.HOLD_UP_MILLIS) {
+        || calls.waitedMillis(CallQueue.RETRIES) <= ServicePace.HOLD_UP_MILLIS) {
       return least;
     }
     for (CallLine line : calls.lines(CallQueue.RETRIES)) {
@@ -351,14 +371,11 @@ final class Throttle {
       return null;
     }
     Choice fresh = firstNew(now);
-    if ((permits != null && !permits.any()) || !pacer.hasRoomForNew()) {
+    if ((permits != null && !permits.any()) || !pacer.hasRoomForNew(now)) {
       return null;
     }
-    // New calls that are not paced may take the whole pace, so they leave turns even beyond it.
-    boolean owed = turnsOwed >= 1;
-    boolean heldMayGo =
-        pacer.hasRoomForHeld() ? fresh == null || owed : owed && pacer.heldMayExceed(now);
-    if (!heldMayGo || !calls.hasRowsToTry()) {
+    boolean heldMayGo = fresh == null || newInARow >= MOST_NEW_IN_A_ROW;
+    if (!heldMayGo || !calls.hasRowsToTry() || !pacer.hasRoomForHeld(now)) {
       return fresh;
     }
     boolean stepsFirst = stepsInARow < MOST_STEPS_IN_A_ROW && admission.pressed(inFlight);
@@ -377,7 +394,7 @@ final class Throttle {
         || !context.hasRoom()
         || !bodies.hasRoom()
         || (permits != null && !permits.any())
-        || !pacer.hasRoomForNew()) {
+        || !pacer.hasRoomForNew(now)) {
       return null;
     }
     Call call = calls.get(slot);
@@ -394,7 +411,7 @@ final class Throttle {
       boolean stuck =
           window.congested(now)
               || pacer.overflows(calls.size(CallQueue.NEW))
-              || (permits != null && context.passed() - due > Pacer.HOLD_UP_MILLIS);
+              || (permits != null && context.passed() - due > ServicePace.HOLD_UP_MILLIS);
       if (!stuck) {
         return window.room(now) > 0 ? new Choice(this, CallQueue.NEW, slot, call, window) : null;
       }
@@ -450,8 +467,9 @@ final class Throttle {
    */
   long marginMillis(Choice choice) {
     long waited = context.passed() - choice.slot.due;
-    return waited > Pacer.HOLD_UP_MILLIS
-        ? Math.min(waited / 4, 2 * Pacer.HOLD_UP_MILLIS + (long) (3 * choice.window.usualMillis()))
+    return waited > ServicePace.HOLD_UP_MILLIS
+        ? Math.min(
+            waited / 4, 2 * ServicePace.HOLD_UP_MILLIS + (long) (3 * choice.window.usualMillis()))
         : 0;
   }
 
@@ -480,13 +498,10 @@ final class Throttle {
     if (target != null) {
       flight.address = addresses.began(target, flight.markedAt);
     }
-    turnsOwed = from == CallQueue.NEW ? Math.min(1, turnsOwed + HELD_SHARE) : 0;
-    pacer.ceiling.marked(flight.markedAt);
+    newInARow = from == CallQueue.NEW ? Math.min(MOST_NEW_IN_A_ROW, newInARow + 1) : 0;
+    pacer.marked(flight.markedAt);
     if (from != CallQueue.NEW) {
-      pacer.heldWent(flight.markedAt);
-    }
-    if (!flight.untried) {
-      pacer.retried(flight.window.failingShare());
+      pacer.heldWent(flight.untried ? 0 : flight.window.failingShare());
     }
     if (permits != null) {
       permits.use(flight);
@@ -494,11 +509,14 @@ final class Throttle {
   }
 
   void launched(InFlightCall flight) {
-    pacer.ceiling.launched(flight.markedAt, flight.launchedAt());
+    pacer.launched(flight.markedAt, flight.launchedAt());
   }
 
   void ended(InFlightCall flight, Ending ending, long now) {
     inFlight--;
+    if (!flight.untried && !(ending instanceof Ending.Failed)) {
+      pacer.retryAnswered(flight.window.failingShare());
+    }
     flight.window.ended(flight.markedAt, now, flight.weight, ending);
     bodies.addRecord(-flight.weight);
     if (flight.address != null) {
@@ -514,19 +532,13 @@ final class Throttle {
 
   /** {@code silenceMillis} is the longest that another shard has left messages unconfirmed. */
   void tick(long silenceMillis, long now) {
+    int overdue = 0;
+    boolean full = refused && admission.retriesWait();
     for (Window window : actionWindows.values()) {
-      pacer.overdue(window.overdue(now));
-      if (refused ? window.troubled(now) : window.congested(now)) {
-        pacer.serviceFull();
-      }
+      overdue = Math.max(overdue, window.overdue(now));
+      full |= refused ? window.troubled(now) : window.congested(now);
     }
-    long backlogMillis = backlogMillis();
-    if (refused) {
-      pacer.refused(backlogMillis, admission.retriesWait(), now);
-    }
-    pacer.unsettled(calls.rowsToTry());
-    pacer.silence(silenceMillis, now);
-    pacer.tick(backlogMillis > Pacer.HOLD_UP_MILLIS, now);
+    pacer.tick(silenceMillis, overdue, full, heldCallsAwaitPace(now), now);
     calls.savePace(pacer.state(now));
     refused = false;
   }

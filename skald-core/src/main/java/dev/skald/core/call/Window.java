@@ -1,6 +1,6 @@
 package dev.skald.core.call;
 
-import dev.skald.core.call.pacing.Pacer;
+import dev.skald.core.pace.ServicePace;
 
 /**
  * Bounds the calls of one kind that a shard has in flight to a service, as TCP's congestion window
@@ -124,7 +124,7 @@ final class Window {
   }
 
   private boolean isSlow(long millis) {
-    return millis > 2 * usualMillis + Pacer.HOLD_UP_MILLIS;
+    return millis > 2 * usualMillis + ServicePace.HOLD_UP_MILLIS;
   }
 
   void began(long now, int weight) {

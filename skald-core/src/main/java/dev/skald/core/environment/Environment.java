@@ -4,6 +4,7 @@ import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.lease.Leases;
+import dev.skald.core.pace.ServicePaces;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Observer;
 import dev.skald.core.port.Settings;
@@ -30,6 +31,7 @@ public record Environment(
     Observer observer,
     long run,
     Leases leases,
+    ServicePaces paces,
     LingeringWork lingering,
     VitalsBoard vitals,
     HostLoad load,
@@ -60,6 +62,7 @@ public record Environment(
         observer,
         run,
         new Leases(clusterMap, leaders, run),
+        new ServicePaces(node),
         new LingeringWork(),
         new VitalsBoard(),
         new HostLoad(),

@@ -1,4 +1,4 @@
-package dev.skald.core.call.pacing;
+package dev.skald.core.pace;
 
 /** Counts the calls made in the last second. */
 final class LastSecond {

@@ -1,0 +1,223 @@
+package dev.skald.core.pace;
+
+import static dev.skald.core.pace.ServicePace.HOLD_UP_MILLIS;
+
+/**
+ * One shard's leader's use of its node's {@link ServicePace} for one service. It notices the
+ * shard's faults. With no fault and no backlog it takes that pace's lock only at ticks.
+ */
+public final class Pacer {
+  /** The calls a second that a backlog is first expected to get, if no more is known. */
+  private static final double LEAST_EXPECTED = 3;
+
+  private static final double COMMITS_AVERAGED_MILLIS = 4000;
+
+  /**
+   * What a leader leaves for the next.
+   *
+   * @param recoveryMillis what is left of a recovery, or 0
+   */
+  public record State(double normalRate, long recoveryMillis, boolean afterOutage) {
+    static final State NONE = new State(0, 0, false);
+  }
+
+  private final ServicePace pace;
+  private final ServicePace.Member member;
+
+  // What the pace has yet to be told.
+  private int arrivals;
+  private int refusals;
+  private int marks;
+  private int launches;
+
+  /** The calls that await their commit, and since when none has left. */
+  private int marked;
+
+  private long waitingSince;
+  private double usualCommitMillis;
+
+  /** Work that arose before this has been delayed by a fault. */
+  private long delayedUntil = Long.MIN_VALUE;
+
+  private long silenceMillis;
+
+  // As of the last tick.
+  private double ownRate;
+  private double ownPace;
+
+  /**
+   * @param gapMillis how long the shard went without a leader
+   * @param share the shard's part of all hashes
+   */
+  public Pacer(ServicePace pace, State saved, long gapMillis, double share, long now) {
+    this.pace = pace;
+    member = new ServicePace.Member(share, saved.normalRate);
+    synchronized (pace) {
+      pace.join(member, now);
+      if (saved.recoveryMillis > 0) {
+        pace.resume(saved.recoveryMillis, saved.afterOutage, now);
+      }
+      if (saved.normalRate > 0) {
+        heldUp(gapMillis, now);
+      }
+      measure();
+    }
+  }
+
+  /** For a service whose declared limit takes the place of pacing. It never learns a rate. */
+  public static Pacer idle(double share, long now) {
+    Pacer pacer = new Pacer(new ServicePace(0, now), State.NONE, 0, share, now);
+    pacer.close();
+    return pacer;
+  }
+
+  public void close() {
+    synchronized (pace) {
+      pace.ceiling.forget(marked - marks + launches);
+      pace.leave(member);
+    }
+  }
+
+  public State state(long now) {
+    synchronized (pace) {
+      double rate = ownRate >= 3 ? (double) Math.round(ownRate) : ownRate;
+      return new State(applies() ? rate : 0, pace.recoveryMillis(now), pace.afterOutage());
+    }
+  }
+
+  /** Whether there is a ceiling at all. */
+  public boolean applies() {
+    return pace.applies();
+  }
+
+  public boolean recovering() {
+    return pace.recovering();
+  }
+
+  /** The calls a second that a backlog can expect at first. It is never 0. */
+  public double pace() {
+    return Math.max(
+        ownPace, Math.max(LEAST_EXPECTED, member.share * ServicePace.LEAST_FOR_THE_CLUSTER));
+  }
+
+  private void measure() {
+    ownRate = member.normal.perSecond();
+    ownPace = ownRate == 0 ? 0 : pace.ceiling.pace() * ownRate / pace.normal();
+  }
+
+  public boolean hasRoomForNew(long now) {
+    if (!recovering()) {
+      return true;
+    }
+    synchronized (pace) {
+      advance(now);
+      return !recovering() || pace.ceiling.hasRoomForNew();
+    }
+  }
+
+  public boolean hasRoomForHeld(long now) {
+    synchronized (pace) {
+      advance(now);
+      return !applies() || (pace.ceiling.hasRoomForHeld() && pace.isTurnOf(member));
+    }
+  }
+
+  /** Whether a retry that has that chance of failing may go, as far as that chance matters. */
+  public boolean hasRoomForRetry(double chance) {
+    synchronized (pace) {
+      return !applies() || pace.hasRoomForRetry(chance);
+    }
+  }
+
+  /** Whether so many new calls are more than may wait for room ahead of held-back ones. */
+  public boolean overflows(int newCalls) {
+    return recovering() && newCalls > Math.min(8, 2 * ownPace) + ownPace / 10;
+  }
+
+  /** Takes a call whose cause arose {@code age} ago, and says whether it is new or was delayed. */
+  public boolean arrived(long age, long now) {
+    boolean delayed = now - age < delayedUntil;
+    arrivals += delayed ? 0 : 1;
+    return !delayed;
+  }
+
+  /** A new call would have come, had the pace left room for its saga. */
+  public void refused() {
+    refusals++;
+  }
+
+  public void marked(long now) {
+    marks++;
+    waitingSince = marked++ == 0 ? now : waitingSince;
+  }
+
+  /** The call that was just marked had been held back, and has that chance of failing again. */
+  public void heldWent(double chance) {
+    synchronized (pace) {
+      member.turns++;
+      pace.failures = Math.max(-1, pace.failures - chance);
+    }
+  }
+
+  /** A retry that had that chance of failing has not failed. */
+  public void retryAnswered(double chance) {
+    synchronized (pace) {
+      pace.failures += chance;
+    }
+  }
+
+  public void launched(long markedAt, long now) {
+    // Each call counts for the time since the last, up to a bound, so one stall adds little.
+    double weight = Math.min(now - waitingSince, HOLD_UP_MILLIS) / COMMITS_AVERAGED_MILLIS;
+    usualCommitMillis += weight * (now - markedAt - usualCommitMillis);
+    launches++;
+    marked--;
+    waitingSince = now;
+  }
+
+  /** Tells the pace what the shard has done. */
+  public void advance(long now) {
+    synchronized (pace) {
+      member.calls += arrivals;
+      pace.refusing |= refusals > 0;
+      pace.advance(arrivals + refusals, marks, launches, now);
+      arrivals = refusals = marks = launches = 0;
+    }
+  }
+
+  /** For so long until now the shard has had no leader, stood still or been unable to commit. */
+  public void heldUp(long millis, long now) {
+    if (millis > HOLD_UP_MILLIS && applies()) {
+      delayedUntil = now - HOLD_UP_MILLIS;
+      synchronized (pace) {
+        advance(now);
+        pace.fault(millis, millis >= ServicePace.OUTAGE_MILLIS, now);
+      }
+    }
+  }
+
+  /**
+   * @param silence for how long some shard has confirmed none of this one's messages. The recovery
+   *     begins when it answers, so that one which stays down paces no work that does not need it.
+   * @param overdue how many calls have been in flight for much longer than usual
+   * @param serviceFull whether the service has no room for some action's new calls
+   * @param waits whether held-back calls wait only for the pace
+   */
+  public void tick(long silence, int overdue, boolean serviceFull, boolean waits, long now) {
+    heldUp(silence < silenceMillis ? silenceMillis : 0, now);
+    heldUp(marked == 0 ? 0 : now - waitingSince - (long) usualCommitMillis, now);
+    silenceMillis = silence;
+    if (silence > HOLD_UP_MILLIS && applies()) {
+      delayedUntil = now - HOLD_UP_MILLIS;
+    }
+    synchronized (pace) {
+      advance(now);
+      pace.disturbed |= silence > HOLD_UP_MILLIS;
+      pace.serviceSlow |= applies() && overdue > ownRate * HOLD_UP_MILLIS / 1000;
+      pace.serviceFull |= serviceFull;
+      pace.setWaits(member, waits);
+      pace.tick(now);
+      measure();
+    }
+  }
+}

@@ -1,0 +1,336 @@
+package dev.skald.core.pace;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps a fault from becoming a surge at one service, as far as one node's calls go. The shards
+ * that the node leads share it, each through a {@link Pacer}, so one may use what others leave.
+ *
+ * <p>Retries and held-back calls get only the room that new calls leave under a {@link Ceiling},
+ * which is a multiple of the normal rate. Clients that waited out a fault look new, so a fault is
+ * followed by a <em>recovery</em>, in which new calls keep under the ceiling too. It lasts while
+ * calls wait, unless more have come than the fault can have kept away.
+ */
+public final class ServicePace {
+  /** A shorter hold-up is no fault, since the rush after it adds only a quarter to its second. */
+  public static final long HOLD_UP_MILLIS = 250;
+
+  /** A hold-up that lasts this long is an outage. */
+  static final long OUTAGE_MILLIS = 3000;
+
+  private static final double CEILING = 1.5;
+  private static final double CEILING_AFTER_OUTAGE = 2;
+
+  // A recovery goes on for so long after a call has waited, or for up to so long after a fault.
+  private static final long RETURN_MILLIS = 4000;
+  private static final long LONGEST_RETURN_MILLIS = 10_000;
+
+  /** No backlog prolongs it by more than this. */
+  private static final long LONGEST_MILLIS = 45_000;
+
+  /** Clients that stay away after an outage are awaited for this long. */
+  private static final long AWAY_MILLIS = 30_000;
+
+  /** Calls are a burst once they average this many times the normal rate since the fault began. */
+  private static final double BURST = 1.1;
+
+  /** A service that has no room is at fault if it gets less than this part of its normal rate. */
+  private static final double STARVED = 0.75;
+
+  /** Retries that fail may add this part of the normal rate. */
+  private static final double FAILED_RETRIES = 0.25;
+
+  /** A service that gets fewer calls a second than this from the whole cluster is not paced. */
+  static final double LEAST_FOR_THE_CLUSTER = 30;
+
+  /** One that gets fewer than this has the higher ceiling whenever the lower costs it sagas. */
+  private static final double SMALL = 100;
+
+  /** Under a lower ceiling, the few calls that chance brings together would miss deadlines. */
+  private static final double LOWEST_CEILING = 0.2;
+
+  // The normal rate goes by this many calls, within these numbers of seconds.
+  private static final double CALLS_AVERAGED = 200;
+  private static final double LEAST_SECONDS = 4;
+  private static final double MOST_SECONDS = 600;
+
+  /** Trouble that lasts longer than this has become normal. */
+  private static final int MOST_SECONDS_SKIPPED = 120;
+
+  /** One shard's part. The pace's lock guards it. */
+  static final class Member {
+    final double share;
+    final NormalRate normal;
+    int calls;
+
+    /** Whether it has held-back calls that wait only for the pace, and how many have gone. */
+    boolean waits;
+
+    long turns;
+
+    Member(double share, double savedRate) {
+      this.share = share;
+      normal = new NormalRate(savedRate);
+    }
+  }
+
+  final Ceiling ceiling;
+
+  private final List<Member> members = new ArrayList<>();
+
+  /** Where this node's turns fall among other nodes', from 0 to 1. */
+  private final double phase;
+
+  // Of all members together.
+  private double share;
+  private double normal;
+  private volatile boolean applies;
+
+  /** What the ceiling is a multiple of: the normal rate less its error, or a burst's. */
+  private double rate;
+
+  private double burstRate;
+
+  // This second. All times are on the loops' clock.
+  private long secondEnd;
+  private int demand;
+  boolean disturbed;
+  boolean serviceSlow;
+  boolean serviceFull;
+
+  // Whether sagas have been refused for the pace's sake in this second, and in the one before.
+  boolean refusing;
+  private boolean refused;
+
+  private int skipped;
+
+  /** For how long the service, or an outage's missing clients, have kept calls few. */
+  private long starvedMillis;
+
+  private volatile boolean recovering;
+  private boolean afterOutage;
+  private long faultBegan;
+  private long demandSinceFault;
+  private double expectedSinceFault;
+  private long endsAt;
+
+  /** When a backlog that began before {@link #endsAt} was last seen. */
+  private long backlogAt;
+
+  private boolean faultsBacklog;
+
+  /** After an outage, no burst ends the recovery before this. */
+  private long firmUntil;
+
+  /** How many more retries may be expected to fail. */
+  double failures;
+
+  private long advancedAt;
+
+  ServicePace(double phase, long now) {
+    this.phase = phase;
+    ceiling = new Ceiling(now);
+    secondEnd = now + 1000;
+    advancedAt = now;
+  }
+
+  boolean applies() {
+    return applies;
+  }
+
+  boolean recovering() {
+    return recovering;
+  }
+
+  boolean afterOutage() {
+    return afterOutage;
+  }
+
+  long recoveryMillis(long now) {
+    return recovering ? Math.max(1, Math.max(end(), firmUntil) - now) : 0;
+  }
+
+  private long end() {
+    return Math.max(endsAt, backlogAt + RETURN_MILLIS);
+  }
+
+  double normal() {
+    return normal;
+  }
+
+  void join(Member member, long now) {
+    secondEnd = members.isEmpty() ? now + 1000 : secondEnd;
+    burstRate = members.isEmpty() ? 0 : burstRate * (1 + member.share / share);
+    members.add(member);
+    expectedSinceFault += member.normal.perSecond() * (now - faultBegan) / 1000;
+    addUp();
+    advance(0, 0, 0, now);
+  }
+
+  void leave(Member member) {
+    members.remove(member);
+    burstRate *= 1 - member.share / share;
+    addUp();
+  }
+
+  private void addUp() {
+    double evidence = 0;
+    share = normal = 0;
+    for (Member member : members) {
+      share += member.share;
+      normal += member.normal.perSecond();
+      evidence += member.normal.evidence();
+    }
+    double least = share * LEAST_FOR_THE_CLUSTER;
+    applies = evidence >= 4 && normal >= least * (1 - 0.75 / Math.sqrt(evidence));
+    // Three standard errors of the whole cluster's rate, but never so much that a backlog stays.
+    double error = Math.min(0.08, 3 * Math.sqrt(share / Math.max(1, 2 * evidence)));
+    rate = Math.max(least, normal * (1 - error));
+  }
+
+  /** Counts the calls that have been asked for, been marked and left, and renews the room. */
+  void advance(int demanded, int marks, int left, long now) {
+    double base = Math.max(rate, burstRate);
+    boolean wide = afterOutage || ((refusing || refused) && normal < share * SMALL);
+    double most = base * (wide ? CEILING_AFTER_OUTAGE : CEILING);
+    ceiling.advance(marks, left, Math.max(most, LOWEST_CEILING), now);
+    double perMilli = FAILED_RETRIES * base / 1000;
+    long passed = Math.max(0, now - advancedAt);
+    failures = Math.min(failures + perMilli * passed, perMilli * HOLD_UP_MILLIS);
+    advancedAt += passed;
+    demand += demanded;
+    demandSinceFault += demanded;
+    expectedSinceFault += usual() * passed / 1000;
+    if (recovering && demanded > 0 && now >= firmUntil) {
+      // No fault explains more calls than it kept away, give or take three standard deviations.
+      if (demandSinceFault > BURST * expectedSinceFault + 3 * Math.sqrt(expectedSinceFault)) {
+        burstRate = usual() * demandSinceFault / Math.max(1, expectedSinceFault);
+        recovering = afterOutage = false;
+      }
+    }
+  }
+
+  private double usual() {
+    return Math.max(normal, Math.max(rate, burstRate));
+  }
+
+  /** Shards take turns at the room for held-back calls, a few at a time, unless it goes unused. */
+  boolean isTurnOf(Member member) {
+    return ceiling.isFull()
+        || member.turns <= leastTurns(member) + 1 + ceiling.burst() / members.size();
+  }
+
+  void setWaits(Member member, boolean waits) {
+    if (waits && !member.waits) {
+      member.turns = leastTurns(member);
+    }
+    member.waits = waits;
+  }
+
+  private long leastTurns(Member asker) {
+    long least = Long.MAX_VALUE;
+    for (Member other : members) {
+      least = other.waits && !other.equals(asker) ? Math.min(least, other.turns) : least;
+    }
+    return least == Long.MAX_VALUE ? asker.turns : least;
+  }
+
+  /** For so long until now, a shard could make few calls or none. */
+  void fault(long millis, boolean outage, long now) {
+    long length = Math.min(2000 + 4 * millis, LONGEST_RETURN_MILLIS);
+    // Among few calls the ceiling holds only for many nodes together, so each ends in its own time.
+    recover(millis, outage, length + (normal < Ceiling.FEW ? (long) (phase * length) : 0), now);
+    if (outage) {
+      firmUntil = Math.max(firmUntil, now + Math.min(2000 + 2 * millis, AWAY_MILLIS));
+    }
+  }
+
+  /** Takes on what is left of a recovery, all of which may be owed to clients. */
+  void resume(long millis, boolean outage, long now) {
+    recover(millis, outage, Math.min(millis, LONGEST_RETURN_MILLIS), now);
+    firmUntil = outage ? Math.max(firmUntil, now + millis) : firmUntil;
+  }
+
+  /** Begins a recovery, or lengthens it. */
+  private void recover(long faultMillis, boolean outage, long forMillis, long now) {
+    if (!applies) {
+      return;
+    }
+    advance(0, 0, 0, now);
+    boolean begins = !recovering;
+    if (begins) {
+      recovering = true;
+      faultBegan = endsAt = firmUntil = now;
+      backlogAt = now - RETURN_MILLIS;
+      expectedSinceFault = demandSinceFault = 0;
+    }
+    disturbed = true;
+    long earlier = Math.max(0, faultBegan - (now - faultMillis));
+    faultBegan -= earlier;
+    expectedSinceFault += usual() * earlier / 1000;
+    endsAt = Math.max(endsAt, now + forMillis);
+    if (outage) {
+      afterOutage = true;
+      starvedMillis = Math.max(starvedMillis, faultMillis);
+    }
+    advance(0, 0, 0, now);
+    if (begins) {
+      ceiling.empty(phase);
+    }
+  }
+
+  void tick(long now) {
+    boolean backlog = refusing;
+    for (Member member : members) {
+      backlog |= member.waits;
+    }
+    disturbed |= recovering || refusing;
+    if (now >= secondEnd) {
+      endSecond(backlog, now);
+    }
+    // Among few calls, some wait by chance alone.
+    faultsBacklog =
+        backlog && normal >= Ceiling.FEW && now < endsAt + (faultsBacklog ? LONGEST_MILLIS : 0);
+    backlogAt = faultsBacklog ? now : backlogAt;
+    if (recovering && (now >= end() || !applies)) {
+      recovering = afterOutage = false;
+    }
+  }
+
+  private void endSecond(boolean backlog, long now) {
+    // An outage lasts until clients find their way back, which a load balancer can put off.
+    boolean away = afterOutage && starvedMillis > 0 && starvedMillis < AWAY_MILLIS;
+    boolean starved = (serviceFull || away) && demand < STARVED * normal;
+    starvedMillis = starved ? starvedMillis + 1000 : 0;
+    if (starved) {
+      fault(starvedMillis, away, now);
+    }
+    if (!recovering) {
+      boolean burst = demand - 3 * Math.sqrt(demand) > normal;
+      // A backlog's rate never falls, or refusals for its sake would slow it further.
+      double held = backlog ? Math.max(rate, burstRate) : 0;
+      burstRate = serviceSlow ? 0 : Math.max(held, burst ? demand : 0);
+    }
+    skipped = disturbed || serviceSlow ? skipped + 1 : 0;
+    double seconds = Math.clamp(CALLS_AVERAGED / normal, LEAST_SECONDS, MOST_SECONDS);
+    for (Member member : members) {
+      if (skipped == 0 || skipped > MOST_SECONDS_SKIPPED) {
+        member.normal.addSecond(member.calls, seconds);
+      } else {
+        member.normal.skipSecond();
+      }
+      member.calls = 0;
+    }
+    addUp();
+    secondEnd = (now - secondEnd > HOLD_UP_MILLIS ? now : secondEnd) + 1000;
+    demand = 0;
+    refused = refusing;
+    disturbed = serviceSlow = serviceFull = refusing = false;
+  }
+
+  /** Whether a retry that has that chance of failing may go, as far as that chance matters. */
+  boolean hasRoomForRetry(double chance) {
+    return chance < FAILED_RETRIES || failures > 0;
+  }
+}
