@@ -474,7 +474,9 @@ class PacingTest {
     market.cluster.nodes().stream().filter(Node::up).forEach(node -> node.suspect(server));
     market.run(4);
 
-    assertThat(market.calls).noneMatch(at -> at > crash + 10 && at < crash + 1150);
+    // It may deal only the few permits that its predecessor had left.
+    assertThat(market.calls.stream().filter(at -> at > crash - 1000 && at < crash + 1150).count())
+        .isLessThanOrEqualTo(300);
     assertThat(market.peak(crash)).isBetween(250, 300);
   }
 

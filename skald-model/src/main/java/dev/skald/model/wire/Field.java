@@ -28,6 +28,9 @@ public enum Field {
   /** On a call's trail: a hash of the account that its blocking call was made under. */
   BLOCKING_ACCOUNT(40),
 
+  /** On a node's account of permits: those whose attempts had arrived by its last report. */
+  PERMITS_ARRIVED(45),
+
   // 60 to 79: requests, answers and webhooks.
 
   /** On the answer that a replica does not lead: for how many milliseconds it has known of none. */

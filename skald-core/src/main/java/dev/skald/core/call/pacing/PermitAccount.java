@@ -4,6 +4,8 @@ import dev.skald.core.lease.Lease;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 
@@ -13,6 +15,7 @@ import dev.skald.model.wire.Output;
  * @param replyTo the shard through which the node last reported
  * @param askedAt when it sent that report, on its own clock
  * @param aged the permits whose attempts had arrived over a second before that
+ * @param arrived those whose attempts had arrived by then, or 0 before format 6
  * @param timeoutMillis its attempts' longest time-out, or 0 for the service's
  */
 public record PermitAccount(
@@ -22,6 +25,7 @@ public record PermitAccount(
     long askedAt,
     long granted,
     long aged,
+    long arrived,
     long unused,
     long ended,
     long timeoutMillis)
@@ -30,7 +34,7 @@ public record PermitAccount(
   static final long LAPSED = 0;
 
   static PermitAccount ofLapsed(int permits) {
-    return new PermitAccount(LAPSED, 0, 0, 0, permits, 0, 0, permits, 0);
+    return new PermitAccount(LAPSED, 0, 0, 0, permits, 0, 0, 0, permits, 0);
   }
 
   static Output keysOf(String service) {
@@ -46,13 +50,16 @@ public record PermitAccount(
   }
 
   static PermitAccount read(Input in) {
+    long run = in.i64();
+    long arrived = in.fields().number(Field.PERMITS_ARRIVED);
     return new PermitAccount(
-        in.i64(),
+        run,
         in.varint(),
         in.i32(),
         in.i64(),
         in.varlong(),
         in.varlong(),
+        arrived,
         in.varlong(),
         in.varlong(),
         in.remaining() > 0 ? in.varlong() : 0);
@@ -60,7 +67,8 @@ public record PermitAccount(
 
   @Override
   public void writeTo(Output out) {
-    out.i64(run).varint(node).i32(replyTo).i64(askedAt);
+    out.i64(run).fields(Fields.NONE.with(Field.PERMITS_ARRIVED, arrived));
+    out.varint(node).i32(replyTo).i64(askedAt);
     out.varint(granted).varint(aged).varint(unused).varint(ended);
     if (timeoutMillis > 0) {
       out.varint(timeoutMillis);

@@ -9,6 +9,7 @@ import dev.skald.core.lease.Lease;
 import dev.skald.core.lease.Line;
 import dev.skald.core.lease.PermitReport;
 import dev.skald.core.state.Key;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.LinkedHashMap;
@@ -30,6 +31,9 @@ public final class PermitServer {
 
   /** By when a lease has surely run out, though its node's clock may run a little slower. */
   private static final long LAPSE_MILLIS = Lease.MILLIS + 10;
+
+  /** A request that its node took to have arrived is forgotten this much later than need be. */
+  private static final long ON_THE_WAY_MILLIS = 150;
 
   /** How long after its time-out a node may take to close an attempt. */
   private static final long CLOSING_MILLIS = 300;
@@ -55,6 +59,10 @@ public final class PermitServer {
     long granted;
     long departed;
     long aged;
+
+    /** The permits whose attempts had arrived before this server began. */
+    long arrivedBefore;
+
     long unused;
     long ended;
     long timeoutMillis;
@@ -89,14 +97,16 @@ public final class PermitServer {
       askedAt = account.askedAt();
       granted = account.granted();
       departed = aged = account.aged();
+      arrivedBefore = account.arrived();
       unused = account.unused();
       ended = account.ended();
       timeoutMillis = account.timeoutMillis();
     }
 
-    PermitAccount toAccount() {
+    PermitAccount toAccount(boolean format6) {
+      long arrived = format6 ? departed : 0;
       return new PermitAccount(
-          run, node, replyTo, askedAt, granted, aged, unused, ended, timeoutMillis);
+          run, node, replyTo, askedAt, granted, aged, arrived, unused, ended, timeoutMillis);
     }
   }
 
@@ -221,7 +231,7 @@ public final class PermitServer {
       shareSpare(now);
     }
     for (Holder holder : owedAnswer) {
-      context.rows.put(keyOf(holder.run), holder.toAccount());
+      context.rows.put(keyOf(holder.run), holder.toAccount(context.rows.writes(Format.V6)));
       Grant grant = new Grant(holder.run, holder.askedAt, holder.granted, holders.size());
       context.afterCommit(() -> answer(holder, grant));
     }
@@ -294,7 +304,8 @@ public final class PermitServer {
     for (var each = holders.values().iterator(); each.hasNext(); ) {
       Holder holder = each.next();
       holder.heardAt = Math.min(now, holder.heardAt + deaf);
-      if (!holder.silent && now - holder.heardAt > LAPSE_MILLIS) {
+      long margin = holder.arrivedBefore > holder.departed ? ON_THE_WAY_MILLIS : 0;
+      if (!holder.silent && now - holder.heardAt > LAPSE_MILLIS + margin) {
         lapse(holder, now);
       }
       if (holder.silent && mayHaveAttemptsOpen(holder, now)) {
@@ -311,11 +322,12 @@ public final class PermitServer {
     logLapsed(lapsed.count(now));
   }
 
-  /** It may have used all its permits just now. */
+  /** It may have used all its permits just now, but for those that it had reported a second ago. */
   private void lapse(Holder holder, long now) {
     long departed = holder.granted - holder.unused;
-    departures.add(now, (int) (departed - holder.departed));
-    lapsed.add(now, (int) (departed - holder.departed));
+    int recent = (int) (departed - Math.max(holder.departed, holder.arrivedBefore));
+    departures.add(now, recent);
+    lapsed.add(now, recent);
     account(holder, departed, holder.unused, holder.ended);
     line.set(holder, 0, 0);
     owedAnswer.remove(holder);
