@@ -1,0 +1,51 @@
+# One pace for each node
+
+## The problem
+
+[Pacing by faults](pacing-by-faults.md) gave each shard its own normal rate, ceiling and recovery. A shard could not use room that its neighbours left, and a shard with few calls could not tell chance from a trend.
+That took a second set of rules for *quiet* shards, and left three known issues. We set out to replace all of pacing and limits, 2,900 lines, by something much simpler. **We did not get that.**
+
+## What was tried
+
+| design | result |
+| --- | --- |
+| Pacing as a learnt limit, through the permit server | Not built. The server's shard is as likely as any to lose its leader in the very fault that needs pacing, so a local pacer must stay as its fallback. Calls also wait for permits above 80% of a limit, which every recovery reaches. |
+| Replace the leases | Not built. They are 1,400 of the lines, and 0.5.0 speaks their frames during a roll, so both would have to stay. |
+| **Shared.** One rate, ceiling and recovery for all the shards that a node leads. A recovery lasts while its backlog does. | Kept. It has no rules for quiet shards, and two for a quiet node. It is no shorter: about 750 lines against 680. |
+| **Plain** (PLAIN_COMMIT). The same, with a recovery of fixed length, and none of: the memory of refused sagas, the wait for clients that stay away, a rate that follows bursts, the budget for failing retries. | Only 110 lines shorter. It failed 18 more of the 98 pacing cases. Services got 4 to 15 times their rate as refused clients came back, and batches were refused after a pause. |
+
+The rules that look like patches each stand for a way in which clients behave. What could go was the part that stood for small numbers.
+
+## Measured
+
+These are means of four seeds of `BadDaysBench`, in virtual time. Each cell has the figure for each shard's own pace, and then for the shared one. The peak is over the normal rate. Late seconds are those of the 30 after the trouble in which new sagas' p99 passed 250 ms.
+
+| day | calls a second, on shards | worst peak | undone | refused | late seconds |
+| --- | --- | --- | --- | --- | --- |
+| death | 300 on 6 | 1.36, 1.36 | 0, 0 | 0, 0 | 0, 0 |
+| power cut | 300 on 6 | 1.88, 1.85 | 0, 0 | 0, 0 | 1, 2 |
+| service down 6 s | 300 on 6 | 1.50, 1.42 | 0, 0 | 0, 0 | 0, 0 |
+| service down 20 s | 300 on 6 | 1.46, 1.41 | 14, 0 | 4686, 5381 | 20, 23 |
+| brown-out | 300 on 6 | 1.48, 1.39 | 0, 0 | 753, 829 | 6, 6 |
+| brown-out and death | 300 on 6 | 1.48, 1.36 | 0, 0 | 66, 130 | 3, 4 |
+| death | 48 on 24 | 1.46, 1.46 | 0, 0 | 0, 0 | 5, 0 |
+| power cut | 48 on 24 | 1.83, 1.96 | 0, 0 | 0, 0 | 18, 4 |
+| service down 6 s | 48 on 24 | 2.00, 1.65 | 0, 0 | 0, 0 | 0, 0 |
+| service down 20 s | 48 on 24 | 2.00, 1.83 | 8, 4 | 800, 616 | 30, 22 |
+| brown-out | 48 on 24 | 1.81, 1.81 | 0, 0 | 45, 34 | 21, 8 |
+| brown-out and death | 48 on 24 | 1.88, 1.50 | 0, 0 | 20, 4 | 22, 6 |
+
+There were three nodes. Small services gain most. At 300 calls a second the shared pace allows more for its rate's error, so it peaks lower, and refuses 10 to 15% more after long trouble.
+A burst on one of six shards, as its service slows, lost 359 sagas before, and now loses under 60.
+
+## Wrong guesses
+
+- **That a recovery may last while any call waits.** Batches every 3 s then kept it going for ever. Only a backlog that began within the fault's own time prolongs it. On a node with under four calls a second, none does, since chance alone makes one.
+- **That the calls which a fault explains are the rate times its age.** When a shard left the node, the rate fell, the same calls became a burst, and the service got 1.73 times normal. They are now added up as time passes.
+- **That seconds with refusals are calm.** With every saga refused, a shard took itself for idle, forgot its rate, and let 1,500 calls go in a second.
+- **That small services lost sagas to their ceiling.** At 48 calls a second, 71 were undone after an outage of 20 s, and 91 with a higher ceiling. The budget for failing retries was the cause: a quiet line needs 24 answers to forget its failures. An answer now refunds its charge, which left 3.
+
+## A new permit server
+
+A new server counted a silent node's last second of calls as permits that it might still use, and so for two more seconds. When the server's own node was cut off, a third of the limit was unused that long.
+An account now says how many had arrived, and those are forgotten when the lease lapses.
