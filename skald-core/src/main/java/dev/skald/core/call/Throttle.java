@@ -202,7 +202,7 @@ final class Throttle {
 
   /** Counts a call that has not been tried, and says whether it is new rather than held back. */
   private boolean arrived(Call call, long age, long now) {
-    if (windowOf(call).congested(now)) {
+    if (windowOf(call).congested(now) || wasRefused(call.owner().hash())) {
       return false;
     }
     return pacer.arrived(age, now)
@@ -254,9 +254,27 @@ final class Throttle {
       return true;
     }
     long now = context.loop.millis();
-    ServiceAdmission.Place place =
-        congested(now) ? ServiceAdmission.Place.BEHIND : ServiceAdmission.Place.AHEAD;
+    ServiceAdmission.Place place;
+    if (wasRefused(saga)) {
+      place = ServiceAdmission.Place.RETURNING;
+    } else if (congested(now)
+        || pacer.overflows(calls.size(CallQueue.NEW) + 1)
+        || (permits != null && heldBackAt > now - 1000)) {
+      place = ServiceAdmission.Place.BEHIND;
+    } else if (permits != null || stepsAwaitPace(now)) {
+      place = ServiceAdmission.Place.AHEAD;
+    } else {
+      place = ServiceAdmission.Place.FREE;
+    }
     return admission.admits(deadlineMillis, inFlight, place);
+  }
+
+  /** Whether a held-back step would go now, were it not for the pace. */
+  private boolean stepsAwaitPace(long now) {
+    return admission.retriesWait()
+        || (pacer.applies()
+            && calls.lines(CallQueue.HELD_STEPS).stream()
+                .anyMatch(line -> calls.firstDue(line) != null && windowOf(line).open(now)));
   }
 
   private boolean heldCallsAwaitPace(long now) {
@@ -264,6 +282,7 @@ final class Throttle {
       for (CallLine line : calls.lines(HELD[i])) {
         if (calls.firstDue(line) != null
             && windowOf(line).open(now)
+            && mayRisk(HELD[i], windowOf(line))
             && old.mayGo(line, now)) {
           return bodies.hasRoom();
         }
@@ -279,6 +298,10 @@ final class Throttle {
       pacer.refused();
     }
     admission.refused(saga, now);
+  }
+
+  private boolean wasRefused(int saga) {
+    return admission.wasRefused(saga) && pacer.applies();
   }
 
   private boolean congested(long now) {
@@ -413,6 +436,7 @@ final class Throttle {
         Key row = calls.firstDue(line);
         if (row != null
             && windowOf(line).room(now) > 0
+            && mayRisk(queue, windowOf(line))
             && (old.mayGo(line, now) || admission.pressed(inFlight))) {
           old.went(line, now);
           lines.add(lines.remove(at));
@@ -422,6 +446,10 @@ final class Throttle {
       }
     }
     return null;
+  }
+
+  private boolean mayRisk(CallQueue queue, Window window) {
+    return queue.holdsOnlyUntried() || pacer.hasRoomForRetry(window.failingShare());
   }
 
   private Window windowOf(CallLine line) {
@@ -486,6 +514,9 @@ final class Throttle {
 
   void ended(InFlightCall flight, Ending ending, long now) {
     inFlight--;
+    if (!flight.untried && !(ending instanceof Ending.Failed)) {
+      pacer.retryAnswered(flight.window.failingShare());
+    }
     flight.window.ended(flight.markedAt, now, flight.weight, ending);
     bodies.addRecord(-flight.weight);
     if (flight.address != null) {

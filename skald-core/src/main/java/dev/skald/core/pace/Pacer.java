@@ -122,6 +122,13 @@ public final class Pacer {
     }
   }
 
+  /** Whether a retry that has that chance of failing may go, as far as that chance matters. */
+  public boolean hasRoomForRetry(double chance) {
+    synchronized (pace) {
+      return !applies() || pace.hasRoomForRetry(chance);
+    }
+  }
+
   /** Whether so many new calls are more than may wait for room ahead of held-back ones. */
   public boolean overflows(int newCalls) {
     return recovering() && newCalls > Math.min(8, 2 * ownPace) + ownPace / 10;
@@ -148,6 +155,14 @@ public final class Pacer {
   public void heldWent(double chance) {
     synchronized (pace) {
       member.turns++;
+      pace.failures = Math.max(-1, pace.failures - chance);
+    }
+  }
+
+  /** A retry that had that chance of failing has not failed. */
+  public void retryAnswered(double chance) {
+    synchronized (pace) {
+      pace.failures += chance;
     }
   }
 

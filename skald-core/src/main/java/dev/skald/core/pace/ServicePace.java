@@ -23,7 +23,11 @@ public final class ServicePace {
   private static final double CEILING_AFTER_OUTAGE = 2;
 
   // A recovery goes on for so long after a call has waited, or for up to so long after a fault.
+  private static final long RETURN_MILLIS = 4000;
   private static final long LONGEST_RETURN_MILLIS = 10_000;
+
+  /** No backlog prolongs it by more than this. */
+  private static final long LONGEST_MILLIS = 45_000;
 
   /** Clients that stay away after an outage are awaited for this long. */
   private static final long AWAY_MILLIS = 30_000;
@@ -31,8 +35,17 @@ public final class ServicePace {
   /** Calls are a burst once they average this many times the normal rate since the fault began. */
   private static final double BURST = 1.1;
 
+  /** A service that has no room is at fault if it gets less than this part of its normal rate. */
+  private static final double STARVED = 0.75;
+
+  /** Retries that fail may add this part of the normal rate. */
+  private static final double FAILED_RETRIES = 0.25;
+
   /** A service that gets fewer calls a second than this from the whole cluster is not paced. */
   static final double LEAST_FOR_THE_CLUSTER = 30;
+
+  /** One that gets fewer than this has the higher ceiling whenever the lower costs it sagas. */
+  private static final double SMALL = 100;
 
   /** Under a lower ceiling, the few calls that chance brings together would miss deadlines. */
   private static final double LOWEST_CEILING = 0.2;
@@ -77,6 +90,7 @@ public final class ServicePace {
   /** What the ceiling is a multiple of: the normal rate less its error, or a burst's. */
   private double rate;
 
+  private double burstRate;
 
   // This second. All times are on the loops' clock.
   private long secondEnd;
@@ -87,8 +101,12 @@ public final class ServicePace {
 
   // Whether sagas have been refused for the pace's sake in this second, and in the one before.
   boolean refusing;
+  private boolean refused;
 
   private int skipped;
+
+  /** For how long the service, or an outage's missing clients, have kept calls few. */
+  private long starvedMillis;
 
   private volatile boolean recovering;
   private boolean afterOutage;
@@ -97,8 +115,16 @@ public final class ServicePace {
   private double expectedSinceFault;
   private long endsAt;
 
+  /** When a backlog that began before {@link #endsAt} was last seen. */
+  private long backlogAt;
+
+  private boolean faultsBacklog;
+
   /** After an outage, no burst ends the recovery before this. */
   private long firmUntil;
+
+  /** How many more retries may be expected to fail. */
+  double failures;
 
   private long advancedAt;
 
@@ -122,7 +148,11 @@ public final class ServicePace {
   }
 
   long recoveryMillis(long now) {
-    return recovering ? Math.max(1, Math.max(endsAt, firmUntil) - now) : 0;
+    return recovering ? Math.max(1, Math.max(end(), firmUntil) - now) : 0;
+  }
+
+  private long end() {
+    return Math.max(endsAt, backlogAt + RETURN_MILLIS);
   }
 
   double normal() {
@@ -131,6 +161,7 @@ public final class ServicePace {
 
   void join(Member member, long now) {
     secondEnd = members.isEmpty() ? now + 1000 : secondEnd;
+    burstRate = members.isEmpty() ? 0 : burstRate * (1 + member.share / share);
     members.add(member);
     expectedSinceFault += member.normal.perSecond() * (now - faultBegan) / 1000;
     addUp();
@@ -139,6 +170,7 @@ public final class ServicePace {
 
   void leave(Member member) {
     members.remove(member);
+    burstRate *= 1 - member.share / share;
     addUp();
   }
 
@@ -159,9 +191,13 @@ public final class ServicePace {
 
   /** Counts the calls that have been asked for, been marked and left, and renews the room. */
   void advance(int demanded, int marks, int left, long now) {
-    double most = rate * (afterOutage ? CEILING_AFTER_OUTAGE : CEILING);
+    double base = Math.max(rate, burstRate);
+    boolean wide = afterOutage || ((refusing || refused) && normal < share * SMALL);
+    double most = base * (wide ? CEILING_AFTER_OUTAGE : CEILING);
     ceiling.advance(marks, left, Math.max(most, LOWEST_CEILING), now);
+    double perMilli = FAILED_RETRIES * base / 1000;
     long passed = Math.max(0, now - advancedAt);
+    failures = Math.min(failures + perMilli * passed, perMilli * HOLD_UP_MILLIS);
     advancedAt += passed;
     demand += demanded;
     demandSinceFault += demanded;
@@ -169,13 +205,14 @@ public final class ServicePace {
     if (recovering && demanded > 0 && now >= firmUntil) {
       // No fault explains more calls than it kept away, give or take three standard deviations.
       if (demandSinceFault > BURST * expectedSinceFault + 3 * Math.sqrt(expectedSinceFault)) {
+        burstRate = usual() * demandSinceFault / Math.max(1, expectedSinceFault);
         recovering = afterOutage = false;
       }
     }
   }
 
   private double usual() {
-    return Math.max(normal, rate);
+    return Math.max(normal, Math.max(rate, burstRate));
   }
 
   /** Shards take turns at the room for held-back calls, a few at a time, unless it goes unused. */
@@ -225,6 +262,7 @@ public final class ServicePace {
     if (begins) {
       recovering = true;
       faultBegan = endsAt = firmUntil = now;
+      backlogAt = now - RETURN_MILLIS;
       expectedSinceFault = demandSinceFault = 0;
     }
     disturbed = true;
@@ -234,6 +272,7 @@ public final class ServicePace {
     endsAt = Math.max(endsAt, now + forMillis);
     if (outage) {
       afterOutage = true;
+      starvedMillis = Math.max(starvedMillis, faultMillis);
     }
     advance(0, 0, 0, now);
     if (begins) {
@@ -242,19 +281,37 @@ public final class ServicePace {
   }
 
   void tick(long now) {
+    boolean backlog = refusing;
+    for (Member member : members) {
+      backlog |= member.waits;
+    }
     disturbed |= recovering || refusing;
-    if (serviceFull) {
-      fault(1000, false, now);
-    }
     if (now >= secondEnd) {
-      endSecond(now);
+      endSecond(backlog, now);
     }
-    if (recovering && (now >= endsAt || !applies)) {
+    // Among few calls, some wait by chance alone.
+    faultsBacklog =
+        backlog && normal >= Ceiling.FEW && now < endsAt + (faultsBacklog ? LONGEST_MILLIS : 0);
+    backlogAt = faultsBacklog ? now : backlogAt;
+    if (recovering && (now >= end() || !applies)) {
       recovering = afterOutage = false;
     }
   }
 
-  private void endSecond(long now) {
+  private void endSecond(boolean backlog, long now) {
+    // An outage lasts until clients find their way back, which a load balancer can put off.
+    boolean away = afterOutage && starvedMillis > 0 && starvedMillis < AWAY_MILLIS;
+    boolean starved = (serviceFull || away) && demand < STARVED * normal;
+    starvedMillis = starved ? starvedMillis + 1000 : 0;
+    if (starved) {
+      fault(starvedMillis, away, now);
+    }
+    if (!recovering) {
+      boolean burst = demand - 3 * Math.sqrt(demand) > normal;
+      // A backlog's rate never falls, or refusals for its sake would slow it further.
+      double held = backlog ? Math.max(rate, burstRate) : 0;
+      burstRate = serviceSlow ? 0 : Math.max(held, burst ? demand : 0);
+    }
     skipped = disturbed || serviceSlow ? skipped + 1 : 0;
     double seconds = Math.clamp(CALLS_AVERAGED / normal, LEAST_SECONDS, MOST_SECONDS);
     for (Member member : members) {
@@ -268,7 +325,12 @@ public final class ServicePace {
     addUp();
     secondEnd = (now - secondEnd > HOLD_UP_MILLIS ? now : secondEnd) + 1000;
     demand = 0;
+    refused = refusing;
     disturbed = serviceSlow = serviceFull = refusing = false;
   }
 
+  /** Whether a retry that has that chance of failing may go, as far as that chance matters. */
+  boolean hasRoomForRetry(double chance) {
+    return chance < FAILED_RETRIES || failures > 0;
+  }
 }
