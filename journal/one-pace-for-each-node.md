@@ -12,7 +12,7 @@ That took a second set of rules for *quiet* shards, and left three known issues.
 | Pacing as a learnt limit, through the permit server | Not built. The server's shard is as likely as any to lose its leader in the very fault that needs pacing, so a local pacer must stay as its fallback. Calls also wait for permits above 80% of a limit, which every recovery reaches. |
 | Replace the leases | Not built. They are 1,400 of the lines, and 0.5.0 speaks their frames during a roll, so both would have to stay. |
 | **Shared.** One rate, ceiling and recovery for all the shards that a node leads. A recovery lasts while its backlog does. | Kept. It has no rules for quiet shards, and two for a quiet node. It is no shorter: about 750 lines against 680. |
-| **Plain** (PLAIN_COMMIT). The same, with a recovery of fixed length, and none of: the memory of refused sagas, the wait for clients that stay away, a rate that follows bursts, the budget for failing retries. | Only 110 lines shorter. It failed 18 more of the 98 pacing cases. Services got 4 to 15 times their rate as refused clients came back, and batches were refused after a pause. |
+| **Plain** (the commit "Try a plainer pacer"). The same, with a recovery of fixed length, and none of: the memory of refused sagas, the wait for clients that stay away, a rate that follows bursts, the budget for failing retries. | Only 110 lines shorter. It failed 18 more of the 98 pacing cases. Services got 4 to 15 times their rate as refused clients came back, and batches were refused after a pause. |
 
 The rules that look like patches each stand for a way in which clients behave. What could go was the part that stood for small numbers.
 

@@ -46,6 +46,8 @@ public final class Pacer {
   private double ownPace;
 
   /**
+   * Joins the pace, until it is closed.
+   *
    * @param gapMillis how long the shard went without a leader
    * @param share the shard's part of all hashes
    */
@@ -197,6 +199,8 @@ public final class Pacer {
   }
 
   /**
+   * Notices faults, and ends the second or the recovery if that is due.
+   *
    * @param silence for how long some shard has confirmed none of this one's messages. The recovery
    *     begins when it answers, so that one which stays down paces no work that does not need it.
    * @param overdue how many calls have been in flight for much longer than usual
