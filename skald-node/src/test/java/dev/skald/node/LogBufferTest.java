@@ -17,7 +17,7 @@ class LogBufferTest {
   private final ByteArrayOutputStream read =
       new ByteArrayOutputStream() {
         @Override
-        public void write(byte[] bytes, int from, int length) {
+        public synchronized void write(byte[] bytes, int from, int length) {
           reading.join();
           super.write(bytes, from, length);
         }
