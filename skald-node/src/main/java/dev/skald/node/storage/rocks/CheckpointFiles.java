@@ -252,7 +252,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
     if (System.nanoTime() - yieldedAt > stretchNanos) {
       Thread.yield();
       yieldedAt = System.nanoTime();
-      stretchNanos = STRETCH_NANOS << 2 * Math.min(waiting.getAsInt(), MOST_WAITING);
+      stretchNanos = STRETCH_NANOS << (2 * Math.min(waiting.getAsInt(), MOST_WAITING));
     }
   }
 
