@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.rocksdb.DirectSlice;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -23,10 +22,6 @@ public final class TableWriter implements AutoCloseable {
   private final SstFileWriter writer;
   private final Buffers buffers;
 
-  // Views of the buffers. Given those themselves, RocksDB would ask the JVM about them at each row.
-  private final DirectSlice keySlice;
-  private final DirectSlice valueSlice;
-
   TableWriter(Path path, EnvOptions env, Options options, Buffers buffers) throws RocksDBException {
     this.path = path;
     this.buffers = buffers;
@@ -37,19 +32,15 @@ public final class TableWriter implements AutoCloseable {
       writer.close();
       throw e;
     }
-    keySlice = new DirectSlice(buffers.key, 0);
-    valueSlice = new DirectSlice(buffers.value, 0);
   }
 
   /** A value of length -1 deletes. */
   void write(byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength)
       throws RocksDBException {
-    if (valueLength >= 0) {
-      put(bytes, keyAt, keyLength, bytes, valueAt, valueLength);
-    } else if (keyLength <= buffers.key.capacity()) {
-      writer.delete(fill(keySlice, buffers.key, bytes, keyAt, keyLength));
-    } else {
+    if (valueLength < 0) {
       delete(Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength));
+    } else {
+      put(bytes, keyAt, keyLength, bytes, valueAt, valueLength);
     }
   }
 
@@ -61,20 +52,13 @@ public final class TableWriter implements AutoCloseable {
       throws RocksDBException {
     if (keyLength <= buffers.key.capacity() && valueLength <= buffers.value.capacity()) {
       writer.put(
-          fill(keySlice, buffers.key, key, keyAt, keyLength),
-          fill(valueSlice, buffers.value, value, valueAt, valueLength));
+          buffers.key.clear().put(key, keyAt, keyLength).flip(),
+          buffers.value.clear().put(value, valueAt, valueLength).flip());
     } else {
       put(
           Arrays.copyOfRange(key, keyAt, keyAt + keyLength),
           Arrays.copyOfRange(value, valueAt, valueAt + valueLength));
     }
-  }
-
-  private static DirectSlice fill(
-      DirectSlice slice, ByteBuffer buffer, byte[] bytes, int at, int length) {
-    buffer.put(0, bytes, at, length);
-    slice.setLength(length);
-    return slice;
   }
 
   void put(byte[] key, byte[] value) throws RocksDBException {
@@ -104,7 +88,5 @@ public final class TableWriter implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
-    keySlice.close();
-    valueSlice.close();
   }
 }
