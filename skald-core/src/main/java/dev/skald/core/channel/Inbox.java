@@ -8,6 +8,7 @@ import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
 import dev.skald.core.state.Resident;
+import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
@@ -164,7 +165,7 @@ public final class Inbox {
     }
   }
 
-  private Prefetch.Needs<Envelope> needs = (message, needed) -> {};
+  private Prefetch.Needs<Envelope> spilled = (message, needed) -> {};
   private Consumer<List<Envelope>> warmer = messages -> {};
   private BiConsumer<String, RuntimeException> blocked = (channel, cause) -> {};
   private Consumer<String> unblocked = channel -> {};
@@ -394,9 +395,9 @@ public final class Inbox {
     this.awaitsSplit = awaitsSplit;
   }
 
-  /** Names the rows that a message will read, unless it starts a saga. */
-  public void fetchWith(Prefetch.Needs<Envelope> needs) {
-    this.needs = needs;
+  /** Names the rows that a message will read if its saga or its step is no longer resident. */
+  public void fetchSpilledWith(Prefetch.Needs<Envelope> spilled) {
+    this.spilled = spilled;
   }
 
   /** Tells of each channel whose next message keeps being dropped, and of any that goes on. */
@@ -416,9 +417,13 @@ public final class Inbox {
     try {
       while (messages.remaining() > 0) {
         switch (Envelope.read(messages)) {
+          case Envelope.Event event -> needed.accept(Key.of(Table.OBJECT.key(event.to())));
+          case Envelope.Step step -> needed.accept(Key.of(Table.OBJECT.key(step.to())));
+          case Envelope.Undo undo -> needed.accept(Key.of(Table.OBJECT.key(undo.to())));
           case Envelope.Start start -> context.names.listRow(start.saga(), needed);
           case Envelope.ChildStart start -> context.names.listRow(start.child(), needed);
-          case Envelope other -> needs.list(other, needed);
+          case Envelope.ChildOrder order -> needed.accept(Key.of(Table.SAGA.key(order.child())));
+          case Envelope other -> spilled.list(other, needed);
         }
       }
     } catch (MalformedException bad) {
@@ -525,8 +530,7 @@ public final class Inbox {
   private Envelope next(Queue queue, Input parcel) {
     if (queue.ahead.isEmpty()) {
       for (Arrival arrival : queue.arrivals) {
-        // The warmer would wait for rows that are still being read.
-        if (!arrival.rows().done() || !queue.ahead.add(arrival.messages())) {
+        if (!queue.ahead.add(arrival.messages())) {
           break;
         }
       }

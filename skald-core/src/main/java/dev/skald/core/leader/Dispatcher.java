@@ -29,7 +29,6 @@ import dev.skald.core.webhook.EventLedger;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.ObjectModel;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,21 +84,10 @@ final class Dispatcher {
     callRelease = new CallRelease(context, this::retry, item -> dismiss(item.owner(), item.name()));
   }
 
-  /** Fetches what these messages will need, all together. It changes nothing. */
+  /** Draws what these messages will need into the processor's cache. It changes nothing. */
   void warm(List<Envelope> messages) {
     sagas.warm(messages);
     objects.warm(messages);
-    List<Key> needed = new ArrayList<>(messages.size());
-    Consumer<Key> need = needed::add;
-    for (int i = 0; i < messages.size(); i++) {
-      // A reply's saga has lately run, so it is seldom only in the store.
-      if (!(messages.get(i) instanceof Envelope.StepReply)) {
-        listRows(messages.get(i), need);
-      }
-    }
-    if (needed.size() > 1) {
-      context.rows.readAhead(needed);
-    }
   }
 
   void handle(Envelope envelope) {
@@ -122,13 +110,9 @@ final class Dispatcher {
     }
   }
 
-  /** Names the rows that a message will read, unless it starts a saga. */
-  void listRows(Envelope envelope, Consumer<Key> needed) {
+  /** Names the rows that a message will read, of a saga or a step's key that has left memory. */
+  void listSpilledRows(Envelope envelope, Consumer<Key> needed) {
     switch (envelope) {
-      case Envelope.Event event -> needed.accept(Key.of(Table.OBJECT.key(event.to())));
-      case Envelope.Step step -> needed.accept(Key.of(Table.OBJECT.key(step.to())));
-      case Envelope.Undo undo -> needed.accept(Key.of(Table.OBJECT.key(undo.to())));
-      case Envelope.ChildOrder order -> needed.accept(Key.of(Table.SAGA.key(order.child())));
       case Envelope.StepReply reply -> listRows(reply.saga(), needed);
       case Envelope.Signal signal -> listRows(signal.saga(), needed);
       case Envelope.Cancel cancel -> listRows(cancel.saga(), needed);

@@ -116,7 +116,7 @@ public final class Leader {
             directory,
             stoppages);
     inbox.warmWith(dispatcher::warm);
-    inbox.fetchWith(dispatcher::listRows);
+    inbox.fetchSpilledWith(dispatcher::listSpilledRows);
     admission = new Admission(context, dispatcher, objects, stoppages);
     census = new StalledCensus(context);
     cleanup = new SplitCleanup(context, sagas);

@@ -53,7 +53,7 @@ public final class ObjectEngine {
     RetrySpacing spacing = new RetrySpacing();
     ParkedMessages parking = new ParkedMessages(context);
     stepKeys = new StepKeys(context);
-    warmer = new StepWarmer(stepKeys.resident);
+    warmer = new StepWarmer(context.rows, stepKeys.resident);
     ScheduleOrder order = new ScheduleOrder(context, schedules);
     Turns turns =
         new Turns(

@@ -1,20 +1,25 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope;
+import dev.skald.core.state.Key;
+import dev.skald.core.state.Rows;
+import dev.skald.core.state.Table;
 import java.util.List;
 
 /**
- * Draws the steps' keys of the next few messages into the processor's cache, all at once. Only
- * speed depends on it: see journal/overlapping-cache-misses.md.
+ * Draws the keys and the objects of the next few messages into the processor's cache, all at once.
+ * Only speed depends on it: see journal/overlapping-cache-misses.md.
  */
 final class StepWarmer {
+  private final Rows rows;
   private final ResidentKeys keys;
 
   /** Java has no prefetch, and the compiler would drop a read whose value went nowhere. */
   @SuppressWarnings("UnusedVariable")
   private long read;
 
-  StepWarmer(ResidentKeys keys) {
+  StepWarmer(Rows rows, ResidentKeys keys) {
+    this.rows = rows;
     this.keys = keys;
   }
 
@@ -30,6 +35,13 @@ final class StepWarmer {
         sum += keys.warm(undo.key());
       }
     }
-    read = sum;
+    int[] hashes = new int[messages.size()];
+    int count = 0;
+    for (int i = 0; i < messages.size(); i++) {
+      if (messages.get(i) instanceof Envelope.Step step) {
+        hashes[count++] = Key.of(Table.OBJECT.key(step.to())).hashCode();
+      }
+    }
+    read = sum + rows.warmObjects(hashes, count);
   }
 }

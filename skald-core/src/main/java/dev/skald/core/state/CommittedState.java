@@ -248,7 +248,7 @@ public final class CommittedState {
         (index, value) -> ahead.keep(stored.get(index), value));
   }
 
-  /** What it returns means nothing, but the reads are optimized away unless that is kept. */
+  /** What it returns means nothing, as for {@link Rows#warmObjects}. */
   long expectAbsent(List<Key> keys) {
     byte[][] bytes = new byte[keys.size()][];
     int[] hashes = new int[keys.size()];

@@ -236,18 +236,18 @@ public final class Rows {
     return slot != null && slot.batch > committedBatch;
   }
 
-  /** Makes it quicker to {@link #get} these rows soon. */
+  /** Makes it quicker to {@link #get} these rows of one table soon. */
   public void readAhead(List<Key> keys) {
     int[] hashes = new int[keys.size()];
     Arrays.setAll(hashes, i -> keys.get(i).hashCode());
     warmed = objects.warm(hashes, hashes.length);
     List<Key> stored = new ArrayList<>();
     for (Key key : keys) {
-      if (onlyInStore(key) && !stored.contains(key)) {
+      if (onlyInStore(key)) {
         stored.add(key);
       }
     }
-    if (stored.size() > 1) {
+    if (!stored.isEmpty()) {
       committed.readAhead(stored);
     }
   }
@@ -258,6 +258,14 @@ public final class Rows {
    */
   public void expectAbsent(List<Key> keys) {
     warmed = committed.expectAbsent(keys);
+  }
+
+  /**
+   * Draws cached objects' rows into the processor's cache, given the hash codes of their keys. What
+   * it returns means nothing, but the reads are optimized away unless that is kept.
+   */
+  public long warmObjects(int[] hashes, int count) {
+    return objects.warm(hashes, count);
   }
 
   /** Whether reading the row means asking the store. */
