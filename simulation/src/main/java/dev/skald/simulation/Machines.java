@@ -26,6 +26,7 @@ enum Machines {
   };
 
   /** Those of a typical host. */
+  @SuppressWarnings("ImmutableEnumChecker") // It is a record of numbers.
   final Costs costs;
 
   Machines(Costs costs) {
