@@ -28,7 +28,7 @@ A hot key makes many turns, so its host does not look slow. A backlog of reminde
 | **The slow hosts lead nothing, and one copy goes to a guest that leads** | Chosen. |
 
 Following is cheap: with routers, resting hosts at a third of the speed were 20% busy. The guest then does the splitting, and sends the parts. The slow hosts keep two copies of each shard, so a trial is only a hand-over.
-That answers the oscillation: nothing can tell that a whole trio has recovered, but a wrong guess now costs 2 s and no copy, and is made half as often each time.
+That answers the oscillation: nothing can tell that a whole trio has recovered, but a wrong guess now costs a few seconds and no copy, and is made half as often each time.
 
 A rest gives up all of a host's capacity, so it must pay: the host's speed has to be under three quarters of the share of hosts that would still lead. Among six, a trio rests only below 0.375.
 
@@ -39,12 +39,12 @@ Shards are split only when their guests queue in turn. That takes 8 s, since a s
 These are simulated, with one seed, by `bin/simulate --flat-out 48 --routers 6 --under-way 50 --dearness 12 --millis 1000 --slow-trio 60`. Turns are twelve times dearer than usual, since a simulated second would otherwise take a minute.
 A refused start is repeated under its own id. Under a new one it went to another shard, and the rate seemed to stay at 90% with no remedy at all.
 
-| checkouts a second for each host | before | the worst second | after 15 s | after 60 s | splits |
-| --- | --- | --- | --- | --- | --- |
-| With six routers | 227 | 71 | 186 | 210 (93%) | 21 |
-| With none, on an earlier build | 181 | 49 | 118 | 167 (92%) | 21 |
+| checkouts a second for each host | before | the worst second | after 20 s | after 60 s |
+| --- | --- | --- | --- | --- |
+| With six routers | 225 | 71 | 176 | 205 (91%) |
+| With none | 177 | 47 | 94 | 166 (94%) |
 
-The ceiling is 94%, for 45 hosts of 48. We had expected 89%, since some hosts lead an eighth more. Probably a busier host's larger batches absorb that. On `PaperCluster` the same takes 24 copies, most of them of parts.
+Both pass 85% within 42 s, and earlier builds made 21 splits. The ceiling is 94%, for 45 hosts of 48. We had expected 89%, since some hosts lead an eighth more. Probably a busier host's larger batches absorb that. On `PaperCluster` the same takes 24 copies, most of them of parts.
 
 At the peak, on the simulation's model of the measured machines:
 
@@ -54,7 +54,7 @@ At the peak, on the simulation's model of the measured machines:
 | 60 with a tenth of the load, 5 times, on an earlier build | 191 | 265 to 328 | Nothing. The trio was 99% busy, but little waited 10 ms. |
 | The same, 10 times | 135 | 158 to 175 | It rested the trio after 4 s, and made three copies. |
 
-All checkouts finished in those periods. In the last row, 2% of those that began from 4 to 8 s did not end within 1.5 s. The simulated shards are tiny, so a real copy adds its own time.
+Among 18 hosts with a trio three times slower, 20,000 reminders a host at once took that trio ten seconds, and moved nothing. All checkouts finished in those periods. In the last row, 2% of those that began from 4 to 8 s did not end within 1.5 s. The simulated shards are tiny, so a real copy adds its own time.
 
 `checks/finds/slow-trio-is-relieved` stops three of nine real nodes for three quarters of the time, on four crowded cores. Deposits fell from 14,400 to 7,000 a second. The verdicts came after 5 s, guests led all three shards after 7 s,
 and the rate was 13,500 to 14,600 again. The trio had its shards back at 136 s, and its copies at 187 s. Every balance was right.
@@ -66,6 +66,7 @@ and the rate was 13,500 to 14,600 again. The trio had its shards back at 136 s, 
 - **All the guests were of one zone,** because each replaced the same host, and 24 parts did not fit on 15 nodes. Each resting host now gives up one copy.
 - **A shard with dear turns made each host that it came to look slow.** A guest is now not judged until it has carried its shards for 10 s. Such a shard can still rest its own trio, and be split.
 - **The one sound host of a trio was left to lead for all three,** since no move might leave it under half of its data.
+- **A rest was timed in the memory of the directory's leader,** and in one run no trial came when it was due. With a new leader every few minutes, a long rest would never have ended. Its start is now stored.
 - **The seeds gave no verdict** when a slow trio was one fault among many: the directory was never 7 s in office. It now comes first, and the other faults begin at the verdict. About one seed in forty gets one.
 
 ## What stands in the way
@@ -73,4 +74,4 @@ and the rate was 13,500 to 14,600 again. The trio had its shards back at 136 s, 
 - A trio whose disks are all slow does not queue, and a guest would not help it: each commit waits for one of them. It needs a second copy, and a signal from the logs.
 - A host that is up to a third slower keeps its whole share, so flat out it still sets the pace. That needs the capacities of the first option, and shards cut finely in advance.
 - The parts never merge. A trio that has been spread keeps 24 shards.
-- Flat out, each trial of a trio that is still slow halves the rate for a few seconds.
+- Flat out, each trial of a trio that is still slow will cut the rate for a few seconds. That was measured only on `PaperCluster`, where an hour still averaged over 88%.

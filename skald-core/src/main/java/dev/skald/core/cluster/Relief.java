@@ -11,9 +11,10 @@ import dev.skald.model.wire.Output;
  * @param halvings how often its shards may be halved, because those who led them instead could not
  *     keep up either
  * @param speedPercent what it ran in a busy second at the last verdict, beside the typical node
+ * @param since when the stage began, by the directory's shard's time, or 0 until that is noted
  */
-public record Relief(Stage stage, int verdicts, int halvings, int speedPercent) {
-  public static final Relief NONE = new Relief(Stage.OVER, 0, 0, 0);
+public record Relief(Stage stage, int verdicts, int halvings, int speedPercent, long since) {
+  public static final Relief NONE = new Relief(Stage.OVER, 0, 0, 0, 0);
 
   /** Stored by position: add only at the end. */
   public enum Stage {
@@ -31,11 +32,15 @@ public record Relief(Stage stage, int verdicts, int halvings, int speedPercent) 
     if (stage >= STAGES.length) {
       throw new MalformedException("a node's relief is at an unknown stage");
     }
-    return new Relief(STAGES[stage], in.varint(), in.varint(), in.varint());
+    return new Relief(STAGES[stage], in.varint(), in.varint(), in.varint(), in.varlong());
   }
 
   Output writeTo(Output out) {
-    return out.u8(stage.ordinal()).varint(verdicts).varint(halvings).varint(speedPercent);
+    return out.u8(stage.ordinal())
+        .varint(verdicts)
+        .varint(halvings)
+        .varint(speedPercent)
+        .varint(since);
   }
 
   public boolean resting() {
@@ -49,18 +54,22 @@ public record Relief(Stage stage, int verdicts, int halvings, int speedPercent) 
 
   /** After one more verdict. */
   public Relief renewed(int percent) {
-    return new Relief(Stage.RESTING, verdicts + 1, halvings, percent);
+    return new Relief(Stage.RESTING, verdicts + 1, halvings, percent, 0);
+  }
+
+  public Relief begunAt(long time) {
+    return new Relief(stage, verdicts, halvings, speedPercent, time);
   }
 
   public Relief halvedTo(int times) {
-    return new Relief(stage, verdicts, times, speedPercent);
+    return new Relief(stage, verdicts, times, speedPercent, since);
   }
 
   /** A rest is followed by a trial, and that by a time in which only the verdicts are kept. */
   public Relief next() {
     return switch (stage) {
-      case RESTING -> new Relief(Stage.ON_TRIAL, verdicts, halvings, speedPercent);
-      case ON_TRIAL -> new Relief(Stage.OVER, verdicts, 0, speedPercent);
+      case RESTING -> new Relief(Stage.ON_TRIAL, verdicts, halvings, speedPercent, 0);
+      case ON_TRIAL -> new Relief(Stage.OVER, verdicts, 0, speedPercent, 0);
       case OVER -> NONE;
     };
   }

@@ -303,7 +303,7 @@ public final class Directory {
         plan(state);
         if (census.ready() && context.rows.writes(Format.V6)) {
           speeds
-              .review(state, rebalancer.intent().copysets(), orders.values(), now)
+              .review(state, rebalancer.intent().copysets(), orders.values(), now, context::now)
               .forEach(metadata::put);
         }
         if (loads.review(state, now)) {

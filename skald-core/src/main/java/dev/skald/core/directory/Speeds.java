@@ -7,12 +7,12 @@ import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.ShardSpec;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * its work queues and the typical node would run that work much faster. So a slow node that copes
  * is left alone, and so is a cluster that is overloaded everywhere. See journal/slow-trios.md.
  *
- * <p>Only the reliefs are stored. A new leader of the directory begins every wait again.
+ * <p>Only the reliefs are stored. A new leader of the directory gathers its evidence afresh.
  */
 final class Speeds {
   /** How long a node must lag, beyond the time in which it keeps up. A pause is over sooner. */
@@ -86,10 +86,7 @@ final class Speeds {
     }
   }
 
-  private record Since(Relief.Stage stage, int verdicts, long at) {}
-
   private final Map<Integer, Watch> watches = new TreeMap<>();
-  private final Map<Integer, Since> stages = new HashMap<>();
   private final long firstRestMillis;
   private double typicalSpeed;
   private long reviewedAt;
@@ -126,15 +123,20 @@ final class Speeds {
    * Gives the next revisions of the nodes whose relief is to change.
    *
    * @param orders those under way
+   * @param time the shard's, which outlasts this leader
    */
   Collection<NodeSpec> review(
-      ClusterState state, List<List<Integer>> copysets, Collection<Order> orders, long now) {
+      ClusterState state,
+      List<List<Integer>> copysets,
+      Collection<Order> orders,
+      long now,
+      LongSupplier time) {
     watches.keySet().removeIf(node -> !state.takes(node));
     typicalSpeed = typical(watch -> watch.pace.speed());
     countBehind(state, orders, Math.min(now - reviewedAt, LONGEST_STEP_MILLIS));
     reviewedAt = now;
     Review review = new Review(state, copysets);
-    state.nodes().forEach(node -> review.advance(node, now));
+    state.nodes().forEach(node -> review.advance(node, time));
     // With no node besides a shard's own, its replicas' comparison of each other says it all.
     if (watches.size() > state.copies()) {
       watches.forEach(review::excuse);
@@ -198,16 +200,14 @@ final class Speeds {
     }
 
     /** Ends the stage that the node is at, if that is due. */
-    void advance(NodeSpec node, long now) {
+    void advance(NodeSpec node, LongSupplier time) {
       Relief relief = node.relief();
       if (relief.equals(Relief.NONE)) {
-        stages.remove(node.id());
         return;
       }
-      Since since = stages.get(node.id());
-      if (since == null || since.stage != relief.stage() || since.verdicts != relief.verdicts()) {
-        since = new Since(relief.stage(), relief.verdicts(), now);
-        stages.put(node.id(), since);
+      if (relief.since() == 0) {
+        set(node.id(), relief.begunAt(time.getAsLong()));
+        return;
       }
       long lasts =
           switch (relief.stage()) {
@@ -215,7 +215,8 @@ final class Speeds {
             case ON_TRIAL -> firstRestMillis / 2;
             case OVER -> MEMORY_MILLIS;
           };
-      if (now - since.at >= lasts || (relief.resting() && hasCaughtUp(node.id()))) {
+      if (Math.abs(time.getAsLong() - relief.since()) >= lasts
+          || (relief.resting() && hasCaughtUp(node.id()))) {
         set(node.id(), relief.next());
         if (relief.resting()) {
           LOG.info("{} has rested, and leads again on trial.", node.name());

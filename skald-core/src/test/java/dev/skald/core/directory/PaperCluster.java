@@ -163,7 +163,7 @@ final class PaperCluster {
       speeds.report(node, paces.apply(node), led, now);
     }
     speeds
-        .review(state, rebalancer.intent().copysets(), List.of(), now)
+        .review(state, rebalancer.intent().copysets(), List.of(), now, () -> now)
         .forEach(node -> nodes.set(node.id(), node));
     carryOutARound();
   }

@@ -184,6 +184,22 @@ class SpeedsTest {
   }
 
   @Test
+  void aRestEndsThoughTheDirectoryKeepsChangingItsLeader() {
+    Hosts hosts = new Hosts(12, 0.4);
+    hosts.slowATrio(0.2);
+    hosts.run(10);
+    assertThat(hosts.relieved()).hasSize(3);
+
+    Arrays.fill(hosts.speeds, 1);
+    for (int leaders = 0; leaders < 10; leaders++) {
+      hosts.cluster.failOver();
+      hosts.run(20);
+    }
+
+    assertThat(hosts.relieved()).isEmpty();
+  }
+
+  @Test
   void shortStallsMoveNothing() {
     Hosts hosts = new Hosts(12, 0.5);
     for (int stall = 0; stall < 20; stall++) {
