@@ -9,7 +9,7 @@ failed check of the time now keeps its attempts, as it does after a hung turn.
 
 **What failed.** At first a split's order lapsed during the wait unless it was repeated, which `DeclaredLimitsTest` showed.
 
-**Rejected.** Sending late answers on to the next leader. That needs no pause, but the next leader has already repeated the call, so doubt would have to be kept for each attempt.
+**Rejected.** Sending late answers on to the next leader. That needs no pause, but the next leader has already repeated the call, so doubt would have to be kept for each attempt. Hand-overs [now do this](../leading-under-load.md#the-regression), by having the next leader wait.
 
 **Not covered.** An attempt that outlasts the wait: 11 s, or 2 s on a node that is stopping.
 

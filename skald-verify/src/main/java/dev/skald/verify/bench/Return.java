@@ -107,6 +107,7 @@ public final class Return extends Scenario {
   }
 
   private void restartAll(Trial trial) {
+    trial.hold(3); // So that the return's last checkouts have ended.
     trial.cluster().nodes().forEach(Child::kill);
     int started = trial.awaitSecond(trial.nextSecond());
     trial.cluster().nodes().forEach(Child::start);
