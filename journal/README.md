@@ -188,6 +188,7 @@ Read these first. Every other entry follows, by subject.
 | [Start-up and memory](start-up-and-memory.md) | The memory setting should bound the whole process, since that is the number that an operator has. |
 | [Dealing connections](dealing-connections.md) | A death at the peak was slow because the busiest loops also served clients. We had blamed the compiler. |
 | [Cold nodes](cold-nodes.md) | A power cut is a race for the quick compiler, and a returning node must run the real code before it leads. |
+| [Leading under load](leading-under-load.md) | A hand-over passes late answers on, and a node takes shards only as it proves that it has room. |
 | [Warm start](warm-start.md) | A made-up application trains the JVM well enough, but the JVM must be made to check its cache. |
 
 ## Operating

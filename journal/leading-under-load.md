@@ -1,0 +1,78 @@
+# Leading under load
+
+## The problem
+
+After a dead node's return at 25,000 checkouts a second, the p99 was 250 to 660 ms, against 66 to 112 on 0.4.0. One survivor of a death took all its shards. A returning node claimed by the clock,
+was swamped, and was then found slow. In a rolling restart of 468 one-core hosts, 74 of 143 were found slow 3 to 6 s after their ports opened, with no idle time left.
+
+"Quiet" figures are from a machine of 32 cores that ran nothing else. **Each is one run.**
+
+## The regression
+
+We found it by reading, and did not bisect. Since 9704f329, a hand-over held every new call until the last answer had come. The slowest of some 300 calls takes about half a second, and three shards went back in 30 s.
+That is over 1% of the checkouts. A slow host also kept its shards for that much longer.
+
+| option | verdict |
+| --- | --- |
+| Don't wait | A plain decline is left in doubt, which is the bug that the wait mended. |
+| Wait only if a repeat would be harmful | Nobody knows beforehand whether a refusal will be plain. |
+| Pass the raw answer on | Another build might misread it, and `Http.Response` can't list its headers. |
+| The former leader reads the answer, and passes on how the attempt ended (chosen) | The successor leaves its inherited calls alone while it hears from that node. It takes an ending only for a call that still has the very same mark. |
+
+[This was rejected before](bugs/split-discards-answers-of-calls.md), because the successor would already have repeated the call. It need only wait. Safety rests on the mark, and a lost frame costs what a crash would.
+Undos, retries and actions with code of their own are still waited for, but first attempts pass them meanwhile. Splits and moves still hold everything.
+
+Reading also showed that a slow node recovered whenever the peer that it was compared with restarted. It then claimed its shards, and earned a second verdict. Such time now counts for a tenth.
+
+## One measure of load
+
+A loop's busy time is a poor measure alone, because batches grow: at the peak, a loop is 60 to 70% busy with one shard and 90% with two. So `Load` also has the share of time in which work waits over 10 ms.
+A share, unlike a mean delay, can't be swung by one pause. A flood to one object is left out: it would swamp any leader, and hand-overs took its neighbours' p99 from under 35 ms to 524, in the simulation.
+
+## The rule
+
+A follower claims, one shard at a time, while it has room. A leader with too much to do sends offers. The halving gaps of 3 s, the recall and the slow host's own memory of verdicts are gone.
+
+- **We did not change the order of candidates.** A leader sends entries to its quicker follower first, so that one has the longer log and should win whatever the order.
+- **Evenness counts the hashes that a node leads in others' place.** Counting all that it leads would undo the directory's placement by load and by speed.
+- **A congested loop's turns understate its demand.** Our first rule asked only whether the follower could add those turns, and two stand-ins passed a shard back and forth. The follower must now also be quicker than the leader, or be left with less.
+- **Two followers claimed two shards at once,** where one was enough. A node now takes its turn at relief when it accepts a claim, and not when it hands over.
+- **The proof goes by the worst loop.** By each loop's own load, a cold node took its second and third shards while the first still had a p99 of 1.2 s.
+
+## Cold code
+
+Hosts among hundreds log 0.2 MB a second, and only 2 MB made a node warm up. That threshold now falls with the cube of the cores. Three crowded one-core nodes took 250 checkouts and 2,000 events a second, and the runs alternated:
+
+| | the return's worst second, ms | 429s | it led again after |
+| --- | --- | --- | --- |
+| Before | 5,200; 5,300 | 2,000; 5,600 | about 7 s |
+| After | 140; 236 | 0; 319 | 27 s |
+
+We blamed the first shard's slow second on deoptimisation. But only about 30 methods are discarded then, and with no speculation (`PerMethodTrapLimit=0`) that second's p99 was still 1,179 ms.
+Two thirds of the loop's compiled time was in C1's code, since 15,000 requests barely reach C2's thresholds. So the training now runs until the compilers are quiet.
+That second was then 1,149 ms, so **its gain is not proved**, and it delays the return by 4 s.
+
+## Results, quiet
+
+| workload | p99 of its periods, ms | verdict |
+| --- | --- | --- |
+| `restart-at-peak` | 74, 62 | Passed, with 9,100 refusals. |
+| `slow-host` | 34, 29, 27 | Passed. |
+| One of five is slow throughout, and two others restart in turn | 49, 50, 52 | Passed, with 164 refusals. |
+| `power-cut` | 32 | Passed, with a gap of 6.5 s. |
+| `host-death` and `dead-then-restart`, on nodes of three cores | 57, for the second | Passed. The survivors were even 4.6 s after the first death. |
+
+## What stands in the way
+
+**Two nodes of three can't carry 70% of what three do flat out.** They refuse work until the third leads, however gently it returns.
+
+**A restart of all nodes, on two cores each, was not normal after 33 s** at 8,300 checkouts a second. Nothing is served for 7 s. At 70%, that backlog needs 16 s more even of warm code.
+C2 needs over 13 CPU-s, and gets 0.4 of a core beside the loops.
+
+| option | p99 of the second that began 31 s after the start, ms |
+| --- | --- |
+| As it is | 5,022 |
+| Less profiling while C2 has a queue (`Tier3DelayOn=1`) | 5,030 |
+| C1 alone | 5,202 |
+
+So neither helps, and we left `Retry-After` alone: the clients that it sends away are the backlog. Serving the newest starts first might make new checkouts normal sooner, and was not built.
