@@ -1,0 +1,73 @@
+# The whole peak on twelve cores
+
+## The problem
+
+Three nodes of 4 cores were to carry 25,000 checkouts and 200,000 events a second, and fire 2 million reminders within 10 s, with a p99 of 250 ms. Every run here used the outside driver on a quiet AMD EPYC virtual machine.
+The reminders fall due 10 s into the 30 that are measured. Each row is one run, and every audit held.
+
+| build | checkouts' p99 before the reminders, ms | after | the last reminder, s |
+| --- | --- | --- | --- |
+| fbfee116 | 7,700 to 9,400; 770 to 6,000 | 17,200; 12,300 | 37; 32 |
+| With [a core for each loop](a-core-for-each-loop.md), and the cheaper events below | 73 to 607 | 14,500 | 31 |
+| And twice the cache of objects | 68 to 146 | 19,900 | 29 |
+
+## Why a burst became an overload
+
+With the third build, a node fired 33,000 reminders a second for a few seconds. Then waits rose to seconds, and stayed there until the load ended. Yet the nodes had a core idle, and turns were under a third of their CPU.
+
+We first blamed cold code, since the compilers took up to 1.3 cores in the burst. But only 5 to 7% of the loops' and stores' Java samples were in code that the optimising compiler had not reached.
+
+The stores were a better suspect, because their CPU hardly rose with their work. A node of four cores built one checkpoint at a time, and that thread yielded its core every 100 µs. Beside a thread that never sleeps, such a thread got **10% of a core**,
+and in a burst no loop sleeps. Batches then fill their memory, which stops all turns. Clients that wait begin to poll and to repeat, and that keeps the node behind.
+
+Four cores now build two at once, and a builder yields more rarely as others wait. Bulk work also waits while a replica's next checkpoint is nearly due and its last has not ended, which leaves the remaining memory to live work.
+In `MassSchedulesTest`, a call during such a burst got no answer without that rule.
+
+**The cache.** Its 224 MiB turned over in about ten seconds, since each order enters it and each state that grows is appended again. A reminder whose object had left it cost 4.5 µs more, and an event 12.
+It now also has a quarter of the stores' memory, and their filters keep the size that they had. In the first 5 s of the burst a node fired 6, 18 and 33 thousand a second with it, and 3, 22 and 14 without, so the gain is not proven.
+We have not measured what the smaller cache of blocks costs a node that reads its disk directly.
+
+## Cheaper events
+
+Three nodes in one process took batches of 400 events flat out, for 2 million customers with uneven keys. The old and new builds ran at once, on two cores each of a crowded machine, where two runs of one build differed by 2 to 6%.
+An event took 22.1 and 19.8 CPU-µs before, and **17.6** twice after. Each change's own gain is from the second pair's profiles.
+
+| change | µs an event, before | after |
+| --- | --- | --- |
+| `JsonCursor` reads a batch where it lies | 0.81 | 0.44 |
+| It also reads plain bodies, for which we had made a parser of Jackson's each time | 0.50 | 0.17 |
+| A small object's row is encoded as it is put. By the seal, it and its cell had left the processor's cache | 1.12 | 0.44 |
+| An index's hashes lie beside its slots | No gain that we could see | |
+| RocksDB gets `DirectSlice`s and not buffers (0b153662) | None: each use takes a lock, which cost what the JVM's checks of a buffer had. Removed. | |
+| The JVM makes no uncommon traps, so that new work discards no compiled code | It halved the compiling in a burst, but the same events took a fifth longer. Not kept. | |
+
+The cursor is a second judge of JSON, which we had avoided. So it only accepts, Jackson words each refusal, and `JsonCursorTest` compares the two on damaged texts.
+
+**Reminders gained nothing that we could measure:** 20.3 µs before and 20.8 after, with the compiling of their code left out but its cold start in. The seal fell from 8.5% to 2.2%, and the turn took back a third of that.
+
+**Signals did not either.** Each read its saga's row from RocksDB three times, and now does once, but the repeats had been the cheap reads. Reading 32 messages' rows in one call (f9b7bfe9) took 127 µs a signal against 125, so we removed it.
+That figure covers the signal, a last step and the saga's end on three replicas, with 500,000 waiting. A fifth is RocksDB finding blocks, in misses of the processor's cache that its batches don't overlap.
+
+## An event's roofline
+
+The least assumes 5 instructions a nanosecond, misses of 100 ns that overlap eight at a time, and a commit for every 400 events. An event makes about 300 bytes of rows, which are 110 in the log.
+
+| part, on all three nodes | measured, µs | least | what sets the least |
+| --- | --- | --- | --- |
+| Stores: RocksDB's writer and the kernel | 1.8 | 0.5 | 170 bytes written three times |
+| Stores: folding, sorting, filters and the keys' index | 1.9 | 0.4 | Five misses and a sort, three times |
+| Stores: LZ4 | 0.9 | 0.3 | Compressing once |
+| The log's writer | 1.8 | 0.3 | Three syncs for each commit |
+| Sockets, TLS and Raft | 1.7 | 0.4 | 450 bytes, and six writes for each commit |
+| HTTP, the batch and the gateway | 1.4 | 0.3 | 1,500 instructions |
+| Reading and writing the object | 1.6 | 0.2 | Three misses |
+| The body and its two digests | 1.0 | 0.3 | Two blocks of SHA-256 |
+| The client's key | 0.8 | 0.1 | Three misses |
+| The handler, its state, its guard and its journal | 1.3 | 0.3 | 1,500 instructions |
+| Sealing and applying batches | 1.2 | 0.5 | LZ4 once, and its reverse twice |
+| Queues, the scheduler, ticks and the rest | 2.4 | 0.3 | |
+| **In all** | **17.6** | **3.9** | |
+
+**The target of 11 is missed,** and what stands in the way is still that no part stands out. The largest is the stores, with a quarter here and 8 to 15% of the peak's CPU.
+So [building each checkpoint once](cost-of-an-event.md#building-each-checkpoint-once) is bounded by 5 to 10% of the peak, before the files are sent, and we left it unbuilt.
+Compressing journals and keys once on the leader would save about 2% of the peak, by its profile, and was not built either.
