@@ -53,6 +53,9 @@ On nodes of one core at 2,400 checkouts a second, a node died with about 180,000
 
 The backlog lasts several times as long on such a node. We did not make a spilled saga cheaper, which would shorten it.
 
+An audited run with 46,000 sagas on the node, at 1,800 a second, finished every new checkout and undid no old one. It drained in 193 s, and the provider's busiest second was 1.51 times its normal rate.
+From 10 s after the death, the p99 was 67 to 165 ms. But some checkouts of the first 10 s were held back behind the whole backlog, and took 196 s.
+
 ## Late schedules
 
 Two survivors of three, at 70%, have no spare time. Two million reminders need about 25 s of a loop, so they can be on time only if checkouts are refused.
@@ -76,6 +79,8 @@ We did not let it probe for the highest rate, since that would add waits on a ha
 
 ## What is left
 
+- The first table has not been measured again on nodes of two or four cores. On nodes of one core that shared theirs with the driver, a rebuild's p99 was 463 ms at 1,800 checkouts a second, and 201 ms at 1,500.
+- By the costs above, 2 million reminders on two survivors with one loop each still need about 35 s.
 - A join begins with splits. Each pauses its shard, empties its cache and discards compiled code, which took the p99 to 3 s on nodes of one core.
 - Moves end while the newcomer still warms up, so the leavers' shards gather on other nodes. One led five of eight. The directory could wait until a newcomer is warm.
 - A host that is congested for other reasons copies at the floor, even if the copy would relieve it.
