@@ -65,7 +65,7 @@ final class CommitSpacing {
 
   /** Whether a batch of that age must wait. If so, the loop has a round when the wait ends. */
   boolean holds(long ageNanos) {
-    long left = (dev.skald.model.X.space > 0 ? dev.skald.model.X.space * 1000L : spaceNanos(ageNanos)) - ageNanos;
+    long left = spaceNanos(ageNanos) - ageNanos;
     if (left < LEAST_WAIT_NANOS) {
       return false;
     }

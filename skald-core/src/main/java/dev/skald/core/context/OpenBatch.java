@@ -167,12 +167,12 @@ public final class OpenBatch {
       return true;
     }
     return (awaited || (stale && !isEmpty()) || !hasRoomFor(WorkClass.BULK))
-        && !(turnsWait && ageNanos() < dev.skald.model.X.fill * 1000L);
+        && !(turnsWait && ageNanos() < FILL_NANOS);
   }
 
   /** Whether it should stay open a little longer, though it is {@link #due}, to save the CPU. */
   public boolean gathers() {
-    return (dev.skald.model.X.space > 0 || rows.weight() + answerBytes < dev.skald.model.X.worth << 10)
+    return rows.weight() + answerBytes < WORTHWHILE_BYTES
         && memory.hasRoom()
         && spacing.holds(ageNanos());
   }

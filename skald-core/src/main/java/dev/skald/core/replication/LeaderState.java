@@ -93,7 +93,7 @@ final class LeaderState implements Role {
   /** Commits are rare and urgent while a term opens, a group changes or leadership moves. */
   private boolean mayGather(int place) {
     boolean urgent = log.committed() < firstIndex || transferee != null || learner != null;
-    return dev.skald.model.X.both == 0 && !urgent && place >= 0 && !prompt[place];
+    return !urgent && place >= 0 && !prompt[place];
   }
 
   @Override

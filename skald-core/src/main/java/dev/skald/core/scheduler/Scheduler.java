@@ -116,7 +116,7 @@ public final class Scheduler {
     }
     long now = clock.getAsLong();
     // With nothing left the loop may have slept, and that gap is no measure of its speed.
-    roundNanos = dev.skald.model.X.round != 1000 ? dev.skald.model.X.round * 1000L : Math.max(ROUND_NANOS, workLeft ? earnedBy(now - endedAt) : 0);
+    roundNanos = Math.max(ROUND_NANOS, workLeft ? earnedBy(now - endedAt) : 0);
     long end = now + roundNanos;
     owe(workLeft ? now - endedAt : 0);
     workLeft = false;
@@ -204,7 +204,7 @@ public final class Scheduler {
     }
     entry.hadSlice = true;
     try {
-      task.run(began, began + Math.max(250_000, roundNanos / SLICES_PER_ROUND));
+      task.run(began, began + roundNanos / SLICES_PER_ROUND);
     } catch (DamagedException damage) {
       withdraw(entry, damage);
     }

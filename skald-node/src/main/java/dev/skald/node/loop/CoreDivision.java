@@ -66,7 +66,7 @@ public final class CoreDivision implements Runnable {
   @Override
   public void run() {
     if (possible && loops.size() > 1) {
-      follow(busy() * dev.skald.model.X.div);
+      follow(busy());
     }
   }
 

@@ -95,9 +95,6 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   private @Nullable Job job;
   private @Nullable RoundPacer pacer;
   private boolean moreWork = true;
-  private long lastRound;
-  private volatile double cpuBusy;
-  private final CpuShare ownCpu = CpuShare.ofThread();
 
   /** Null unless it lends its thread. */
   private @Nullable CpuShare lendersCpu;
@@ -125,7 +122,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
 
   /** From 0 to 1, if it {@linkplain #paceRounds paces its rounds}. Any thread may ask. */
   public double busy() {
-    return cpuBusy;
+    return pacer == null ? 0 : pacer.busy();
   }
 
   /** Lets its thread be {@linkplain LoopThread#borrow borrowed}. Call it before {@link #start}. */
@@ -134,7 +131,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   }
 
   boolean offerLoan(Runnable step) {
-    boolean spare = dev.skald.model.X.lend > 0 && !stopping && cpuBusy < MOST_BUSY_TO_LEND;
+    boolean spare = lendersCpu != null && !stopping && lendersCpu.busy() < MOST_BUSY_TO_LEND;
     stepToLendFor = spare ? step : stepToLendFor;
     return spare;
   }
@@ -290,16 +287,13 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     if (pacer != null) {
       pacer.awaitRound();
     }
-    cpuBusy = ownCpu.busy();
-    if (pacer == null && dev.skald.model.X.gap > 0 && !moreWork) { long w = lastRound + dev.skald.model.X.gap * 1000L - System.nanoTime(); if (w > 100_000) java.util.concurrent.locks.LockSupport.parkNanos(w - 50_000); }
-    lastRound = System.nanoTime();
     io.run(polling);
     long now = getCurrentTimeNanos();
     for (Runnable timer; (timer = pollScheduledTask(now)) != null; ) {
       timer.run();
     }
     runTasks();
-    if (recentWorkNanos > dev.skald.model.X.early * 1000L) {
+    if (recentWorkNanos > LONG_WORK_NANOS) {
       job.sendOutputs();
       flush(job);
     }
@@ -325,7 +319,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
 
   /** Returns whether any are left. */
   private boolean runClosingTasks() {
-    int count = Math.max(dev.skald.model.X.close, closingTasks.size() * dev.skald.model.X.close / 48 / CLOSING_ROUNDS);
+    int count = Math.max(CLOSING_TASKS_A_ROUND, closingTasks.size() / CLOSING_ROUNDS);
     for (Runnable task; count > 0 && (task = closingTasks.poll()) != null; count--) {
       task.run();
     }

@@ -30,7 +30,7 @@ final class RoundPacer {
   void awaitRound() {
     long now = System.nanoTime();
     busy = cpu.busy();
-    long wait = beganAt + (long) (busy * dev.skald.model.X.pace * 1000) - now;
+    long wait = beganAt + (long) (busy * LONGEST_NANOS) - now;
     if (wait > LEAST_SLEEP_NANOS) {
       LockSupport.parkNanos(wait);
       now = System.nanoTime();

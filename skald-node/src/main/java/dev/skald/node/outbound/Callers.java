@@ -24,7 +24,7 @@ public final class Callers {
   private static final double BUSIEST = 0.75;
 
   /** Client loops get one in so many of the node's connections. */
-  private static final int CONNECTION_PARTS = 5;
+  private static final int CONNECTION_PARTS = 16;
 
   /** The services whose latest connection was on HTTP/2. */
   private final Set<String> multiplexing = ConcurrentHashMap.newKeySet();
@@ -79,8 +79,8 @@ public final class Callers {
         Service<?> service, Http.Request request, long timeoutMillis, long sendBy) {
       boolean passes =
           open.incrementAndGet() > FEW
-              && (dev.skald.model.X.pass > 0 ? java.util.concurrent.ThreadLocalRandom.current().nextDouble() < (own.loop.busy() - other.loop.busy() - 0.15) * dev.skald.model.X.pass : multiplexing.contains(service.name())
-              && other.loop.busy() < BUSIEST)
+              && multiplexing.contains(service.name())
+              && other.loop.busy() < BUSIEST
               && !other.isShortOfConnections();
       CompletionStage<Http.Response> answer =
           (passes ? other : own).send(service, request, timeoutMillis, sendBy, own.loop);
