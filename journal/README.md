@@ -92,6 +92,7 @@ Read these first. Every other entry follows, by subject.
 | [A replica that has lost files](lost-files.md) | A loss can be trusted as evidence only once no crash can look like one. |
 | [Handing over a tail](handing-over-a-tail.md) | An entry that may have committed can be kept without knowing whether it has. |
 | [A suspended leader's entries](suspended-leaders.md) | A follower need not judge a date, but only whether its leader has heard from it. |
+| [Steps in other languages](workers.md) | An attempt that has timed out still runs, so its answer must commit with its effect. |
 | [Ordinary libraries work through an outage](ordinary-libraries.md) | Let the application declare what only it knows, and test with the real library. |
 | [Five wrong answers become refusals](old-doubts.md) | Where old data can mean two things, stall and name the mend. |
 | [Named states and invariants](replica-states.md) | The replica that notices a contradiction may hold the only true copy, so it must stop and keep it. |

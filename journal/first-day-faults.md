@@ -57,6 +57,13 @@ A repeat is known by its value's hash, so either spelling repeats the other (`re
 Kotlin keeps nullability in its own metadata, which `kotlin-metadata-jvm` reads. That is an optional dependency, so Java applications don't carry Kotlin's library.
 `KotlinRecordsTest` holds metadata that the compiler wrote, to keep the compiler out of the build. The manual's example was built with Gradle 9.3.1 and run on one node, once.
 
+## The console's times
+
+With a provider at 3 s the Overview showed a p99 of 50 ms. It timed requests, and a start that does not wait is answered at once. The nodes already had histograms of sagas and attempts, so the console now gets those.
+Their buckets double, and interpolating would show a steady 3 s as a p99 of 4.08 s. So it shows the exact mean, and the bound within which 99% ended. At 100 checkouts a second that was 3.1 s and 4.1 s, on one page and through the directory.
+
+A refused start is counted where it is answered, since the gateway refuses most of a flood before any shard sees it. That parses each 429's body once, which we did not time. Keys are cut from the reasons, and there are at most 50.
+
 ## An independent test
 
 The one inverted test is as strict as before. The tester found two regressions by reading, and one gap:

@@ -30,7 +30,7 @@ export function overviewPage(state) {
       tile("Sagas ended/s", count(now.completed + now.compensated), `${count(now.compensated)} of them undone`),
       tile("Saga time, mean", duration(now.sagaMean), `99% within ${duration(now.sagaP99)}`),
       tile("Turns/s", count(now.turns), `from ${count(now.requests)} requests/s`),
-      tile("Latency, p99", duration(now.p99), `of requests; median ${duration(now.p50)}`),
+      tile("Request latency, p99", duration(now.p99), `median ${duration(now.p50)}`),
       tile("Outside calls", count(sum(led, (shard) => shard.gauges.callsInFlight)), "in flight now"),
       tile("Stalled", counted.text, "failing, or awaiting you", counted.total ? "warn" : ""),
       archiveTile(cluster)),
