@@ -106,6 +106,15 @@ def test_attempts_side_by_side_have_one_effect(worker, database, key, background
     assert database.effects(key) == [5, -5]
 
 
+def test_nothing_runs_on_a_ledger_whose_key_is_not_unique(worker, database, key):
+    database.rows("alter table skald_calls drop constraint skald_calls_pkey")
+    try:
+        assert worker.run(key) == FAILED
+    finally:
+        database.rows("alter table skald_calls add primary key (key)")
+    assert database.effects(key) == []
+
+
 def test_a_worker_is_killed_in_its_run_and_in_its_undo(worker, database, key, background):
     for attempt, answer in [(worker.run, APPLIED), (worker.undo, UNDONE)]:
         with database.holding(key) as hung:

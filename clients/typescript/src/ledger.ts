@@ -48,8 +48,11 @@ export function postgres<Db extends PostgresClient>(pool: { connect(): Promise<D
       return rows[0] as Entry | undefined;
     },
     async add(db, key, { request, status, answer }) {
-      const sql = "insert into skald_calls (key, request, status, answer) values ($1, $2, $3, $4)";
-      await db.query(sql, [key, request, status, answer]);
+      // Naming the conflict makes it fail on a table whose key is not unique, where every attempt would commit.
+      const sql = `insert into skald_calls (key, request, status, answer) values ($1, $2, $3, $4)
+        on conflict (key) do nothing returning key`;
+      const { rows } = await db.query(sql, [key, request, status, answer]);
+      if (rows.length === 0) throw new Error("Another attempt has answered first, so this one is rolled back");
     },
   };
 }

@@ -7,7 +7,8 @@ from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 Db = TypeVar("Db")
 
 _FIND = "select request, status, answer from skald_calls where key = %s"
-_ADD = "insert into skald_calls (key, request, status, answer) values (%s, %s, %s, %s)"
+# Naming the conflict makes it fail on a table whose key is not unique, where every attempt would commit.
+_ADD = "insert into skald_calls (key, request, status, answer) values (%s, %s, %s, %s) on conflict (key) do nothing"
 
 
 class Entry(NamedTuple):
@@ -43,6 +44,11 @@ def _entry(row: Any) -> Entry | None:
     return None if row is None else Entry(**row) if isinstance(row, dict) else Entry(*row)
 
 
+def _require_added(rows: int) -> None:
+    if rows != 1:
+        raise RuntimeError("Another attempt has answered first, so this one is rolled back")
+
+
 class Postgres(Generic[Db]):
     """A ledger in the table skald_calls, for psycopg 3. Make it as `Postgres(pool.connection)`."""
 
@@ -58,7 +64,7 @@ class Postgres(Generic[Db]):
         return _entry(db.execute(_FIND, [key]).fetchone())
 
     def add(self, db: Any, key: str, entry: Entry) -> None:
-        db.execute(_ADD, [key, *entry])
+        _require_added(db.execute(_ADD, [key, *entry]).rowcount)
 
 
 class AsyncPostgres(Generic[Db]):
@@ -76,4 +82,4 @@ class AsyncPostgres(Generic[Db]):
         return _entry(await (await db.execute(_FIND, [key])).fetchone())
 
     async def add(self, db: Any, key: str, entry: Entry) -> None:
-        await db.execute(_ADD, [key, *entry])
+        _require_added((await db.execute(_ADD, [key, *entry])).rowcount)
