@@ -46,3 +46,27 @@ found with `--shards 1`, and raise `shardsPerNode` ahead of any growth.
 What remains saved 4% against the build before this work, in five alternating periods: 3.91 CPU-ms against 4.09, and 5,650 rounds a second against 6,780. The waits did not change.
 
 To have both, shards must be able to merge, and to split many ways in one step.
+
+## The inode, one core, and the floor
+
+After each sync the log looked at its file, to see that it still had its name. From Linux 6.13, a file whose times have been read gets a fresh time at its next write. On a file system without a journal, every sync then wrote the inode too.
+In C, a write and a sync took 218 to 276 µs and 57 to 66 µs of CPU. With the look they took 338 to 361, and 91 to 101. `NamedFile` now looks at the folder, and at the file only if that has changed.
+
+Variants then took turns of 3.5 s on a quiet machine, with three nodes of 4 cores. These runs were not audited. *Warm* nodes had first taken 10,000 to 15,000 a second.
+
+| CPU-ms; p50, p99 in ms, at 500 a second | 25 to 65 s after the first load | warm |
+| --- | --- | --- |
+| Looking at the file | 5.0; 8.6, 20 | |
+| **Looking at the folder** | 4.8; 7.0, 13 | 4.1; 6.3, 11 |
+| And loops sync the log themselves | 4.5; 7.7, 17 | 3.7; 6.0, 11 |
+| And instead, loops and the log's writer share one core | 3.8; 7.7, 14 | 3.5; 6.4, 12 |
+| Both | 3.8; 7.4, 15 | 3.2; 6.2, 12 |
+| One loop for nine shards | | 3.5; 6.8, 14 |
+| One loop, which also syncs | | 3.1; 7.2, 14 |
+
+**So one thread for a quiet node can't reach 2.5 ms or 5 ms.** The last row is that design with none of its costs, and with warm code. A checkout still makes 5.8 commits of 0.7 ms, one after another, with 36 rounds and 18 writes to peers.
+They are seldom under way together, so one write and one sync for all shards has nothing to merge.
+
+We kept neither variant. A second run of syncing on the loop saved 3%, and added 0.4 ms to the median. One core is two thirds full at this rate, so it would help only between about 100 and 700 checkouts a second, and hold up the start of every surge.
+
+A leader's loop is also woken for its own sync, though it can do nothing until a follower has answered. That is a sixth of the rounds. We did not build it, since the time for which a sync is awaited also tells whether a disk is slow.

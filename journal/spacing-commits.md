@@ -19,7 +19,7 @@ Three more rules keep it from doing harm.
 
 - The space is at most four times what a commit takes at best, and at most 8 ms. So it follows the network and the disk.
 - Nothing waits unless a quarter of commits end with the next already wanted. A caller who is alone would only wait for itself.
-- A batch of 16 KB does not wait. We first left this out. Near the highest rate the cores are always short, and the median wait at 44,000 a second rose to over 50 ms, where 0.5.0 had 41.
+- A batch of 16 KB does not wait, [later 64](a-core-for-each-loop.md). We first left this out. Near the highest rate the cores are always short, and the median wait at 44,000 a second rose to over 50 ms, where 0.5.0 had 41.
 
 ## What it gave
 
