@@ -52,7 +52,7 @@ final class Peak {
   private static final int PROVIDER_MILLIS = 300;
   private static final int EVENT_BATCH = 200;
   private static final int SETTLE_MILLIS = 1000;
-  private static final int SHEDDING_MILLIS = Integer.getInteger("settle", 6000);
+  private static final int SHEDDING_MILLIS = 4000;
   private static final int RECOVERY_MILLIS = 3000;
   private static final int WAVES = 30;
   private static final int WAVE_MILLIS = 3000;
@@ -157,7 +157,6 @@ final class Peak {
     Traffic traffic = new Traffic(cluster.network(), site);
     time.runFor(millis);
     traffic.stop();
-    System.out.println("busy "+cluster.nodes().subList(0, site.hosts()).stream().mapToDouble(n->n.host().load().now().busy()).average().getAsDouble());
     period = new Period();
     time.runUntil(() -> measured.answered == measured.begun, TAIL_MILLIS);
     return String.format(

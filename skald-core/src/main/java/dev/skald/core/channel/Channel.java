@@ -68,7 +68,7 @@ final class Channel {
   /** The batch in which the last parcel may still grow. */
   private long fillingBatch = NO_BATCH;
 
-  private int filledBytes; long awaitedBefore;
+  private int filledBytes;
 
   /** The sizes of the parcels that are on their way, from the first unconfirmed on. */
   private final ArrayDeque<Integer> sent = new ArrayDeque<>();
@@ -178,7 +178,6 @@ final class Channel {
       liveBytes += bytes;
     }
     if (!circular && message.awaited()) {
-      awaitedBefore = backlog.next;
       due = backlog.next;
       urgent = message instanceof Envelope.Undo ? due : urgent;
       context.batch.await();
@@ -288,7 +287,6 @@ final class Channel {
         share.sent(bytes, context.loop.millis());
       }
       frame.raw(parcel.array(), parcel.position(), bytes);
-      dev.skald.core.port.Beat.release = number >= awaitedBefore;
       if (number < urgent) {
         context.loop.sendUrgently(leader.node(), frame.finish());
       } else {

@@ -18,7 +18,7 @@ final class CommitSpacing {
   /** The {@linkplain Loop#coreShortage shortage} at which the space is widest. */
   private static final double FULL_SHORTAGE = 0.15;
 
-  private static final long LONGEST_NANOS = Long.getLong("beat", 8_000_000);
+  private static final long LONGEST_NANOS = 8_000_000;
 
   /** A shorter wait would not repay the wake-up that ends it. */
   private static final long LEAST_WAIT_NANOS = 500_000;
@@ -38,7 +38,7 @@ final class CommitSpacing {
 
   CommitSpacing(Loop loop) {
     this.loop = loop;
-    beat = Boolean.getBoolean("nobeat") ? null : loop.beat();
+    beat = loop.beat();
   }
 
   /** A commit took that long, and the next batch was or was not {@code awaited} by its end. */

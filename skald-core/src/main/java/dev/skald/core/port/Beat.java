@@ -9,7 +9,6 @@ public final class Beat {
   /** A wish that no shard has renewed for this long has lapsed. */
   private static final long WISH_NANOS = 500_000_000;
 
-  public static boolean release;
   private volatile long wantedNanos;
   private volatile long wantedAt;
   private volatile long bundledAt;

@@ -33,7 +33,6 @@ final class Bundler {
   /** A bundle with an undo waits only for this. */
   private static final long URGENT_SPACING_NANOS = 1_000_000;
 
-  static final boolean NB=Boolean.getBoolean("nobeat");
   private static final long NO_ALARM = Long.MAX_VALUE;
 
   private static final class Link {
@@ -79,7 +78,7 @@ final class Bundler {
     }
     entry.writeTo(link.bundle, moreFlags);
     link.urgent |= entry.has(Entry.URGENT);
-    link.awaited |= !entry.has(Entry.PATIENT) || NB;
+    link.awaited |= !entry.has(Entry.PATIENT);
     if (link.bundle.size() >= WriteBatcher.FULL_BYTES) {
       write(link);
     } else if (!link.listed) {

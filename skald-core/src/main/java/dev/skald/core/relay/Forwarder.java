@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * which the transport bounds as it does any frame for a loop.
  */
 final class Forwarder {
-  static final boolean URG=Boolean.getBoolean("urgent"), TWO=Boolean.getBoolean("two");
   private final Loop loop;
   private final int index;
   private final int self;
@@ -44,13 +43,6 @@ final class Forwarder {
           case IN_TURN -> 0;
           case URGENT -> Entry.URGENT;
         };
-    boolean step = priority != WriteBatcher.Priority.PATIENT && Frames.kind(Frames.open(frame)) == Frames.Kind.PARCEL && !dev.skald.core.port.Beat.release;
-    if (step && URG) flags = Entry.URGENT;
-    int r = RouterTier.CHOSEN[node];
-    if (step && TWO && r > 0 && !tier.forwarding()) {
-      bundler.add(r, tier.routes().routers().laneBetween(self, r), Entry.of(self, node, flags, frame), 0);
-      return;
-    }
     route(Entry.of(self, node, flags, frame));
   }
 

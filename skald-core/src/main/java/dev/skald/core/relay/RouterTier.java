@@ -29,7 +29,7 @@ public final class RouterTier {
   private final IntConsumer onHostLost;
   private Beacon.Sender beacons = (node, beacon) -> {};
   private Routing routing;
-  private long ticks; static final int[] CHOSEN=new int[2000];
+  private long ticks;
 
   private final AtomicLong changes = new AtomicLong();
   private final Map<Integer, Long> beats = new ConcurrentHashMap<>();
@@ -179,7 +179,7 @@ public final class RouterTier {
 
   private void reroute() {
     int before = chosen();
-    routes = review(); CHOSEN[self]=chosen();
+    routes = review();
     if (before >= 0 && chosen() != before) {
       changes.incrementAndGet();
     }
@@ -217,7 +217,6 @@ public final class RouterTier {
    * itself, by a redirect or by a silence.
    */
   public void announce(int shard) {
-    if (Boolean.getBoolean("nonews")) return;
     routing.spread(new Beacon.Leads(self, shard));
   }
 

@@ -37,7 +37,6 @@ final class Shedding {
 
   /** Takes how long this router takes to answer the others, and how long the median one does. */
   void tick(long ownNanos, long typicalNanos, long now) {
-    if (Boolean.getBoolean("noshed")) return;
     long step = Math.clamp(now - tickedAt, 0, LONGEST_STEP_NANOS);
     tickedAt = now;
     boolean matters = typicalNanos > 0 && ownNanos - typicalNanos >= LEAST_EXCESS_NANOS;
