@@ -185,6 +185,7 @@ Read these first. Every other entry follows, by subject.
 | [Peers and liveness](peers-and-liveness.md) | One way to send and one failure detector can serve every size of cluster. |
 | [A router as a node in a role](router-role.md) | One field lets every command serve routers. They take a small host from 51% of a core to 32%, which still misses its target. |
 | [Routers](routers.md) | Writes to hundreds of peers can't be shared, and no remedy for silence may open a link. |
+| [Slow routers, and what a hop waits for](slow-routers.md) | A slow router stays slow for minutes, so it sheds its own hosts. Every shorter hop that we found costs the hosts more CPU. |
 | [Routing in the client](client-routing.md) | Going straight to the leader helps batched events, but not checkouts. |
 | [Streaming and silence](streaming-and-silence.md) | Waiting sagas should share a connection, and a client must notice a host that has gone silent. |
 | [Start-up and memory](start-up-and-memory.md) | The memory setting should bound the whole process, since that is the number that an operator has. |
