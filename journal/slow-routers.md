@@ -34,7 +34,7 @@ A checkout waits for 16 legs and six commits, in six like stages. These are a st
 
 ## What each change gave
 
-Each row is one seed and 3 s of arrivals, and is not audited. A p99 varies by about 10 ms between periods. The switches are in the commit "Try steps that skip the spacing, and hops of two legs".
+Each row is one seed and 3 s of arrivals, and is not audited. A p99 varies by about 10 ms between periods. The switches are in 524174c6.
 
 | | p50, p99 in ms | a host is busy | writes a second for each host, routers' included |
 | --- | --- | --- | --- |
