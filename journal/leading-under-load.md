@@ -37,6 +37,7 @@ A follower claims, one shard at a time, while it has room. A leader with too muc
 - **Evenness counts the hashes that a node leads in others' place.** Counting all that it leads would undo the directory's placement by load and by speed.
 - **A congested loop's turns understate its demand.** Our first rule asked only whether the follower could add those turns, and two stand-ins passed a shard back and forth. The follower must now also be quicker than the leader, or be left with less.
 - **Two followers claimed two shards at once,** where one was enough. A node now takes its turn at relief when it accepts a claim, and not when it hands over.
+- **A node takes its own shards first.** It once relieved a peer of that peer's own shard, which went back 4 s later.
 - **The proof goes by the worst loop.** By each loop's own load, a cold node took its second and third shards while the first still had a p99 of 1.2 s.
 
 ## Cold code
@@ -60,11 +61,14 @@ That second was then 1,149 ms, so **its gain is not proved**, and it delays the 
 | `slow-host` | 34, 29, 27 | Passed. |
 | One of five is slow throughout, and two others restart in turn | 49, 50, 52 | Passed, with 164 refusals. |
 | `power-cut` | 32 | Passed, with a gap of 6.5 s. |
+| `bad-disks`, on nodes of three cores | | Failed, beside a driver of one core that was saturated. |
 | `host-death` and `dead-then-restart`, on nodes of three cores | 57, for the second | Passed. The survivors were even 4.6 s after the first death. |
 
 ## What stands in the way
 
 **Two nodes of three can't carry 70% of what three do flat out.** They refuse work until the third leads, however gently it returns.
+In `skald bench return`, on two cores and on four, the node did not lead all its shards within 60 s. Those two runs shared the machine, and ran out of time before their figures, so we don't know why.
+On one core each, with overloaded survivors, it led its three shards 37 s after its start, of which 22 were the warm-up. Service was normal 7 s later.
 
 **A restart of all nodes, on two cores each, was not normal after 33 s** at 8,300 checkouts a second. Nothing is served for 7 s. At 70%, that backlog needs 16 s more even of warm code.
 C2 needs over 13 CPU-s, and gets 0.4 of a core beside the loops.

@@ -64,6 +64,25 @@ class LeadingUnderLoadTest {
   }
 
   @Test
+  void aNodeThatReturnsToCongestedPeersTakesOnlyItsOwnShards() {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 6, 0.36);
+          Node node = stage.cluster.node(1);
+          node.crash();
+          stage.time.runFor(5000);
+          int before = terms(stage);
+          node.start();
+          stage.time.runFor(12_000);
+
+          assertThat(stage.cluster.nodes()).allMatch(each -> leading(each) == 2);
+          assertThat(terms(stage) - before).isEqualTo(2);
+        });
+  }
+
+  @Test
   void aCongestedLeaderGivesUpOnlyWhatItMustAndTakesItBackLater() {
     Stage.play(
         new Layout(3, 1, 9, SETTINGS),

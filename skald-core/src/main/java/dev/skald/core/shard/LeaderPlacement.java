@@ -172,10 +172,21 @@ final class LeaderPlacement {
     if (outranks) {
       return Reason.RANK;
     }
+    if (awaitsItsOwn()) {
+      return null;
+    }
     if (offer.evenedBy(own, standingIn(), spec.end() - spec.id())) {
       return Reason.EVENNESS;
     }
     return offer.relievedBy(own) ? Reason.RELIEF : null;
+  }
+
+  /** Whether others lead a shard that prefers this node, which should then have that first. */
+  private boolean awaitsItsOwn() {
+    return env.topology().shardsOn(env.node()).stream()
+        .filter(shard -> shard.nodes().getFirst() == env.node())
+        .map(shard -> env.leaders().of(shard.id()))
+        .anyMatch(leader -> leader != env.node() && leader != Replica.NOBODY);
   }
 
   private boolean isFurther(int node, int other) {
