@@ -135,3 +135,8 @@ One period had a p99 of 1.9 s for every client's checkouts, but not for events. 
 | **Four waves of 39 hosts and 2 routers restart, 30 s apart** | **1.1 to 1.3 s as each wave returns,** and 340 to 710 ms between | a p50 of 1.2 s and a p99 of 3 to 11 s. Of 100 million events, 10,000 were refused. |
 
 Of 12.6 million checkouts, 6 were refused. The last reminder fired after 1.5 s, and every promise held, with one object in 2,000 read back. The waves were timed by each machine's clock, not by `skald restart`, which would have waited for each to be steady.
+
+## The fourth question
+
+The waves' cost came from [hosts that led while cold](slow-routers.md). Small hosts now warm up before they lead, slow routers shed their hosts, and the directory rests a slow trio.
+Only simulation and a few processes have judged those. Does the peak now hold a p99 of 250 ms for ten minutes, and 500 ms through the same faults, with a trio at a sixth of its cores? Does a backup end while one host is starved?
