@@ -213,7 +213,10 @@ class ResolvingTest {
   void theResultThatACallNeedsIsDescribedAndItsUndoNeedsNone() {
     String key = stall(KeyPolicy.DEFAULT.withoutLateEffects());
     assertThat(described().path("result").toString())
-        .isEqualTo("{\"type\":\"Receipt\",\"example\":{\"id\":\"a\",\"cents\":1}}");
+        .isEqualTo(
+            "{\"type\":\"Receipt\","
+                + "\"returnedBy\":\"dev.skald.testkit.ResolvingTest.Bank.Charge\","
+                + "\"example\":{\"id\":\"a\",\"cents\":1}}");
     assertThat(resolve(Map.of("applied", true)).body())
         .asString(UTF_8)
         .contains("in the form", "cents");
