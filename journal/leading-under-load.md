@@ -61,7 +61,7 @@ That second was then 1,149 ms, so **its gain is not proved**, and it delays the 
 | `slow-host` | 34, 29, 27 | Passed. |
 | One of five is slow throughout, and two others restart in turn | 49, 50, 52 | Passed, with 164 refusals. |
 | `power-cut` | 32 | Passed, with a gap of 6.5 s. |
-| `bad-disks`, on nodes of three cores | | Failed, beside a driver of one core that was saturated. |
+| `bad-disks`, on nodes of three cores | | Too slow, beside a driver of one core that was saturated. So was a run with everything on four crowded cores. No promise broke. |
 | `host-death` and `dead-then-restart`, on nodes of three cores | 57, for the second | Passed. The survivors were even 4.6 s after the first death. |
 
 ## What stands in the way
