@@ -216,7 +216,8 @@ public final class Pacer {
     }
     synchronized (pace) {
       advance(now);
-      pace.disturbed |= silence > HOLD_UP_MILLIS;
+      member.cutOff = silence > HOLD_UP_MILLIS;
+      pace.disturbed |= member.cutOff;
       pace.serviceSlow |= applies() && overdue > ownRate * HOLD_UP_MILLIS / 1000;
       pace.serviceFull |= serviceFull;
       pace.setWaits(member, waits);

@@ -64,6 +64,9 @@ public final class ServicePace {
     final NormalRate normal;
     int calls;
 
+    /** Whether another shard is leaving its messages unconfirmed just now. */
+    boolean cutOff;
+
     /** Whether it has held-back calls that wait only for the pace, and how many have gone. */
     boolean waits;
 
@@ -310,9 +313,11 @@ public final class ServicePace {
       boolean burst = demand - 3 * Math.sqrt(demand) > normal;
       // A backlog's rate never falls, or refusals for its sake would slow it further.
       double held = backlog ? Math.max(rate, burstRate) : 0;
-      burstRate = serviceSlow ? 0 : Math.max(held, burst ? demand : 0);
+      burstRate = Math.max(held, burst && !serviceSlow ? demand : 0);
     }
-    skipped = disturbed || serviceSlow ? skipped + 1 : 0;
+    // A first rate may be learnt in trouble, but not while part of the load is cut off.
+    boolean calm = applies ? !disturbed && !serviceSlow : members.stream().noneMatch(m -> m.cutOff);
+    skipped = calm ? 0 : skipped + 1;
     double seconds = Math.clamp(CALLS_AVERAGED / normal, LEAST_SECONDS, MOST_SECONDS);
     for (Member member : members) {
       if (skipped == 0 || skipped > MOST_SECONDS_SKIPPED) {

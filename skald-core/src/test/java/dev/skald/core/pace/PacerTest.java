@@ -104,6 +104,31 @@ class PacerTest {
   }
 
   @Test
+  void aFirstRateIsLearntThoughOtherShardsAreOftenSlowToAnswer() {
+    pacer = new Pacer(newPace(), Pacer.State.NONE, 0, 1, now);
+    for (int second = 0; second < 2; second++) {
+      silence = 300;
+      run(100, RATE);
+      silence = 0;
+      run(900, RATE);
+    }
+
+    assertThat(pacer.state(now).normalRate()).isEqualTo(RATE);
+  }
+
+  @Test
+  void aRateThatDemandHasShownTooLowIsNotReturnedToWhileTheServiceIsSlow() {
+    backlog = true;
+    overdue = 2 * RATE;
+    for (int fault = 0; fault < 10; fault++) {
+      pacer.heldUp(300, now);
+      run(2000, 3 * RATE);
+    }
+
+    assertThat(pacer.pace()).isGreaterThan(3 * RATE);
+  }
+
+  @Test
   void commitsThatAreAlwaysSlowAreNoFault() {
     for (int i = 0; i < 60; i++) {
       long markedAt = now;
