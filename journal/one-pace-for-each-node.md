@@ -38,6 +38,21 @@ These are means of four seeds of `BadDaysBench`, in virtual time. Each cell has 
 There were three nodes. Small services gain most. At 300 calls a second the shared pace allows more for its rate's error, so it peaks lower, and refuses 10 to 15% more after long trouble.
 A burst on one of six shards, as its service slows, lost 359 sagas before, and now loses under 60.
 
+These are the independent driver's workloads on three nodes of two cores, old and new in turn, four clusters at a time, before the last mend below. The first pair of runs had a disturbed machine.
+
+| workload, and its scale | runs of each | each shard's own pace | shared |
+| --- | --- | --- | --- |
+| `host-death`, 0.5 | 3 | Passes. Peak 1.40 to 1.48, p99 1.2 to 1.6 s | Passes. Peak 1.40 to 1.41, p99 1.1 to 1.4 s |
+| A death in a brown-out of 12 s, at 1,500 a second | 3 | Passes. Peak 1.39 to 1.43, p99 10.1 to 10.2 s | Passes. Peak 1.39 to 1.40, p99 8.9 to 9.3 s |
+| `power-cut`, 0.4 | 3 | Too slow. Peaks 1.87, 1.74, 1.83 | Too slow. Peaks **2.33**, 1.74, 1.87 |
+| `slow-provider`, 0.3 | 1 | Passes, p99 52 ms | Passes, p99 50 ms |
+| `surge`, 0.15, with the driver saturated | 1 | Too slow, p99 671 ms | Too slow, p99 573 ms |
+| `late-steps` | 1 | 98% finished | **64% finished** |
+
+A log of `late-steps` showed the cause. On a cold, busy cluster some shard was slow to answer in every second, so none counted as calm, and the first rate came from one odd second.
+Demand then disproved that rate, but a slow provider made the pace forget the correction. With both mended, at 0.6 of its size on four crowded cores, 98% finished against the old pacer's 88%, in one run each.
+A node with no rate paces nothing, which may explain the peak of 2.33. We did not confirm that.
+
 ## Wrong guesses
 
 - **That a recovery may last while any call waits.** Batches every 3 s then kept it going for ever. Only a backlog that began within the fault's own time prolongs it. On a node with under four calls a second, none does, since chance alone makes one.
