@@ -10,6 +10,14 @@ The reminders fall due 10 s into the 30 that are measured. Each row is one run, 
 | fbfee116 | 7,700 to 9,400; 770 to 6,000 | 17,200; 12,300 | 37; 32 |
 | With [a core for each loop](a-core-for-each-loop.md), and the cheaper events below | 73 to 607 | 14,500 | 31 |
 | And twice the cache of objects | 68 to 146 | 19,900 | 29 |
+| 8d8daed2, whose stores are not starved. We switched off the larger share for [late schedules](yielding.md) | 143 to 1,600 | 6,100, and 600 by the end | 24 |
+| 8d8daed2 as it is, at four fifths of the peak | 54 to 80 | 345 in the burst; 726 in the last 2 s, for no known reason | 8.1 |
+
+**The peak does not pass, and nor does four fifths of it,** whose p99 was 494 ms, though nothing was refused. The fourth row carried 24,900 checkouts and 197,000 events a second, where the first had 19,200 to 22,000 and 128,000 to 160,000.
+Our one audited run of 8d8daed2 as it is, at the whole peak, lost 117 s of CPU to its host. It was overloaded from the start, and its last reminder took 18 s.
+
+**What stands in the way is CPU.** The load without reminders takes 10.4 to 11.2 of the 12 cores, and four fifths of it takes 9.5. In that smaller run, 1.6 million reminders took about 18 core-seconds beyond the rest, not counting what larger batches saved.
+So the whole peak needs 2 cores or more to spare, and has one. Once waits pass about 100 ms the driver polls, and then any stall becomes an overload.
 
 ## Why a burst became an overload
 
@@ -22,6 +30,7 @@ and in a burst no loop sleeps. Batches then fill their memory, which stops all t
 
 Four cores now build two at once, and a builder yields more rarely as others wait. Bulk work also waits while a replica's next checkpoint is nearly due and its last has not ended, which leaves the remaining memory to live work.
 In `MassSchedulesTest`, a call during such a burst got no answer without that rule.
+In a burst the stores now take up to 2.6 cores, where they had stayed under 2, and no replica stopped for memory in four runs. We did not count such stops before the change, so that cause is inferred.
 
 **The cache.** Its 224 MiB turned over in about ten seconds, since each order enters it and each state that grows is appended again. A reminder whose object had left it cost 4.5 µs more, and an event 12.
 It now also has a quarter of the stores' memory, and their filters keep the size that they had. In the first 5 s of the burst a node fired 6, 18 and 33 thousand a second with it, and 3, 22 and 14 without, so the gain is not proven.
