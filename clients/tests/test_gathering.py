@@ -2,6 +2,7 @@
 
 import contextvars
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -113,3 +114,37 @@ def test_no_python_call_travels_under_another_callers_token(nodes, monkeypatch):
     with Client([nodes.add()], token.get) as skald, ThreadPoolExecutor(CALLS) as threads:
         assert list(threads.map(append, range(CALLS))) == [1] * CALLS
     assert nodes.numbers(in_batch=True) and all(own == sent for own, sent in seen)
+
+
+class Throng(MockNodes):
+    """Holds every call until as many have come alone as a client may send, and then for a little longer."""
+
+    CALLS, MOST_ALONE = 1000, 32 + 256
+
+    def __init__(self, in_batch):
+        super().__init__()
+        self.in_batch, self.held, self.most_held = in_batch, 0, 0
+        self.full = threading.Event()
+
+    def take(self, attempt):
+        if attempt.path == "/v1/batch":
+            self.full.wait(60)
+            return self.in_batch
+        with self.lock:
+            self.held += 1
+            self.most_held = max(self.most_held, self.held)
+            if self.held == self.MOST_ALONE:
+                self.full.set()
+        self.full.wait(60)
+        time.sleep(0.3)
+        with self.lock:
+            self.held -= 1
+        return DONE
+
+
+@pytest.mark.parametrize(("in_batch", "answers"), [(Reply(200, 2), {"1", "2"}), (problem(429), {"1"})])
+def test_a_slow_batch_does_not_turn_into_a_connection_for_each_typescript_call(in_batch, answers):
+    with drivers.start("typescript") as client, closing(Throng(in_batch)) as nodes:
+        client.connect([nodes.add()], attempt_timeout=60)
+        assert set(append_together(client, range(Throng.CALLS))) == answers
+        assert nodes.most_held == Throng.MOST_ALONE

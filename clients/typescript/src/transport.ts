@@ -73,6 +73,11 @@ export class Transport {
     return this.#attempt(this.#pick(), request, 0, authorization);
   }
 
+  /** Whether it is too late to repeat a request that was first made then. */
+  isOver(began: number): boolean {
+    return performance.now() > began + this.#timeoutMs;
+  }
+
   /** The header for the present caller's token, or undefined if an attempt would fail to get it. */
   authorizationIfAny(): string | undefined {
     try {
