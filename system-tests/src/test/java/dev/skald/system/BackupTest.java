@@ -29,7 +29,11 @@ class BackupTest {
     String key = "--settings-key=" + temp.resolve("settings.key");
     try (RealCluster old =
         RealCluster.up(
-            temp.resolve("old"), "--shards=3", "--retention=30h", "--app=secret=made-up")) {
+            temp.resolve("old"),
+            "--shards=3",
+            "--retention=30h",
+            "--app=secret=made-up",
+            "--set=watchOrigins=https://shop.example")) {
       old.call("stock/pen/restock", "{'quantity':10}");
       assertThat(old.runSaga("checkout/early", CART)).isEqualTo("completed");
       Cli.succeed("backup", "--dir", old.dir(), "--to", backups, key);
@@ -62,7 +66,9 @@ class BackupTest {
           "--provider",
           provider,
           key);
-      assertThat(dir.resolve("n1/node.toml")).content().contains("30h", "made-up");
+      assertThat(dir.resolve("n1/node.toml"))
+          .content()
+          .contains("30h", "made-up", "https://shop.example");
       try (RealCluster restored = new RealCluster(dir)) {
         Cli.succeed("up", "--dir", dir);
         assertThat(restored.state("stock/pen").path("reserved").asInt()).isEqualTo(2);

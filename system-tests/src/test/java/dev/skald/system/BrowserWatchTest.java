@@ -7,7 +7,6 @@ import com.microsoft.playwright.Page;
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,13 +44,8 @@ class BrowserWatchTest {
     site.start();
     String origin = "http://127.0.0.1:" + site.getAddress().getPort();
     try (Chromium chromium = Chromium.launch();
-        RealCluster cluster = RealCluster.up(dir)) {
-      Path config = dir.resolve("n1/node.toml");
-      Files.writeString(
-          config,
-          Files.readString(config).replace("[http]", "[http]\norigins = [\"" + origin + "\"]"));
-      cluster.kill("n1");
-      Cli.succeed("up", "--dir", dir);
+        RealCluster cluster =
+            RealCluster.up(dir, "--set=watchOrigins=https://shop.example, " + origin)) {
       String token =
           cluster.insist("POST", "/v1/watch-tokens/wallet/c1", "").body().path("token").asString();
       String node = cluster.description().at("/nodes/0/http").asString();

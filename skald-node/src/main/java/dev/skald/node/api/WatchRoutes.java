@@ -67,7 +67,7 @@ final class WatchRoutes {
 
   private Action preflight(Incoming in) throws Rejection {
     if (!isFromListedOrigin(in)) {
-      throw new Rejection(403, "That origin is not in this node's http.origins");
+      throw new Rejection(403, "That origin is not in this node's watchOrigins");
     }
     return Actions.now(forBrowser(in, PREFLIGHT));
   }

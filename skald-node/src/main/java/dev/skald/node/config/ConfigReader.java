@@ -37,7 +37,8 @@ final class ConfigReader {
           "rebuildAfter",
           "shardsPerNode",
           "traces",
-          "tracesHeaders");
+          "tracesHeaders",
+          "watchOrigins");
 
   private static final int VERSION = 1;
 
@@ -132,7 +133,7 @@ final class ConfigReader {
             ? root.number("shardsPerNode", 0, NodeConfig.MAX_SHARDS_PER_NODE)
             : shards / founders,
         peer(root.table("peer"), nodes.get(node)),
-        http(root.table("http"), nodes.get(node), identity(root.table("peer")), memory),
+        http(root, nodes.get(node), memory),
         root.has("traces") || root.has("tracesHeaders") ? traces(root) : null,
         root.has("backup") ? backup(root.table("backup")) : null,
         app(root.table("app")),
@@ -214,7 +215,9 @@ final class ConfigReader {
         identity(table));
   }
 
-  private NodeConfig.Http http(ConfigTable table, Member self, Identity forPeers, Memory memory) {
+  private NodeConfig.Http http(ConfigTable root, Member self, Memory memory) {
+    ConfigTable table = root.table("http");
+    Identity forPeers = identity(root.table("peer"));
     table.allowing(
         "listen",
         "tls",
@@ -224,8 +227,7 @@ final class ConfigReader {
         "clientTokens",
         "adminTokens",
         "maxConnections",
-        "idleTimeout",
-        "origins");
+        "idleTimeout");
     URI own = self.http();
     int port = own.getPort() >= 0 ? own.getPort() : own.getScheme().equals("https") ? 443 : 80;
     Endpoint listen =
@@ -255,17 +257,17 @@ final class ConfigReader {
             ? table.number("maxConnections", 1, 10_000_000)
             : Math.min(openFiles(50), tls ? memory.secureConnections() : Integer.MAX_VALUE),
         table.duration("idleTimeout", HttpServer.Limits.IDLE_TIMEOUT, "1s"),
-        origins(table));
+        root.has("watchOrigins") ? origins(root) : List.of());
   }
 
   /** Each is written as browsers send it, or it would never match. */
-  private static List<String> origins(ConfigTable table) {
-    List<String> origins = table.texts("origins");
+  private static List<String> origins(ConfigTable root) {
+    List<String> origins = List.of(root.text("watchOrigins").strip().split("\\s*,\\s*"));
     for (String origin : origins) {
       if (!origin.matches("https?://[a-z0-9.:\\[\\]-]+")
           || origin.matches("https:.*:443|http:.*:80")) {
-        throw table.wrong(
-            "origins",
+        throw root.wrong(
+            "watchOrigins",
             "must be like https://shop.example, in lower case, with no path, wildcard or default port");
       }
     }

@@ -57,15 +57,6 @@ final class ConfigTable {
     return tables;
   }
 
-  /** Empty if it is absent. */
-  List<String> texts(String key) {
-    JsonNode list = has(key) ? values.get(key) : JsonNodeFactory.instance.arrayNode();
-    if (!list.isArray() || !list.valueStream().allMatch(JsonNode::isString)) {
-      throw wrong(key, "must be a list of strings, in brackets");
-    }
-    return list.valueStream().map(JsonNode::asString).toList();
-  }
-
   String text(String key) {
     JsonNode value = required(key);
     if (!value.isString() || value.asString().isBlank()) {
