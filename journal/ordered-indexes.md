@@ -54,3 +54,12 @@ A reply to one of several parallel branches skips the saga's full save, yet can 
 | The count and the sum | 2.0; 2.0; 2.0 | 7.4; 7.2; 5.6 |
 
 All 303 totals that were asked for while another build was rolled out were right, and none got 409. What parsing the stored fields costs an indexed turn was not measured.
+
+## An independent test
+
+An independent tester built a small ticketing service from the manual, with five indexes of orders and sagas. Three real nodes took 5,000 sales and 15,000 amendments and deletions, through two kills, a pause, a split and a deploy.
+Pages in both directions, ranges, counts and sums then matched scans, and did so again after a restore. No look-up failed meanwhile. A deploy that added a field and an index left the others answering,
+and an index whose sum was changed gave 409 for 40 s of its roll. With both workers frozen, the counts by `step` and `stalled` matched 60 sagas' statuses.
+
+Through the TypeScript client, the newest 20 of a million took 9.0 to 9.4 ms at the median and 29 to 36 ms at p99, in three rounds of 500. Four cores were shared with the client, at a load average near 100.
+Taking the newest 50,000 out of the index did not slow it.

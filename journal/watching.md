@@ -48,3 +48,20 @@ The idle cost is probably the 500 polls a second that end and begin again, and t
 ## A wrong guess
 
 The first run held only 5,000 watchers, and refused the rest at once. Its open-file limit was 20,000, clients get half of that, and watchers half again. The limit stayed, since watchers must not take the connections that checkouts need, and the manual says what 10,000 take.
+
+## An independent test
+
+An independent tester watched counters from all three clients and Chromium, and 5,000 sagas from TypeScript, through two kills, a pause, a split and a deploy. No value was passed over without `skipped`, and a version from before a restore got it too.
+A token failed for another key, type or route, once it had expired, and once its issuer was revoked.
+
+**A restore shut every browser out.** The origins were a list under `[http]`, which a backup does not keep and `--set` can't give. They are now the top-level text `watchOrigins`. Plain `origins` would have barred that name from applications' own settings.
+
+Three nodes shared four cores with their clients, at 300 checkouts a second. The first took them all, and held 10,000 streams in every second phase. The JVMs were still warming, so compare that node with the others.
+
+| three rounds | without the watchers | with them |
+| --- | --- | --- |
+| Its CPU above the others' mean, ms a second | 16; 34; 35 | 52; 68; 59 |
+| A checkout's p50, ms | 36; 36; 21 | 24; 33; 20 |
+| From sending a deposit at another node to its event, p50, ms | 9.2; 9.6; 6.5 | 6.8; 8.8; 5.9 |
+
+So 10,000 idle watchers take about 3% of a core, and no delay to checkouts showed through the noise.

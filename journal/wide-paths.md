@@ -69,6 +69,12 @@ So there is no second set of rules for retries, and a dead shard delays its neig
 Sending them through `callAll` was rejected unbuilt, because one caller's failure would hold back another's calls to that object. Calls are gathered by token, since the
 function that gives it may read its caller's context. Reads of states and starts of sagas still take a request each: a batch has no form for them, and the stream of sagas would need a WebSocket in each client.
 
+An independent tester found each of 69,000 such calls answered rightly and applied once, through kills, a split and a deploy. But **50,000 calls at once ruined the TypeScript client.** Their batches took over a second, so every call
+opened a connection, and the process ran out of files. After 57 s, 40,600 had an unknown outcome. Now 256 go alone at once, and the rest may still take their batch's answer, so all 50,000 succeeded in 3.6 and 5.4 s.
+The price is that a dead shard can delay neighbours beyond those 256 until their batch ends. Python's calls are bounded by its threads.
+
+A call that gets 429 in a batch goes alone without waiting for `Retry-After`. That looked wrong, but a batch is also refused for its neighbours' shards and sizes, so it stayed.
+
 ## What a lone caller found
 
 One caller read 59 states a second, where 16 callers read 10,000. Skipping the round after a commit had left nothing to wake a cluster of one node, which confirms a read as its

@@ -57,3 +57,9 @@ The step's one statement took 0.2 ms alone, and a run makes five. So the ledger 
 `test_workers.py` holds an attempt inside its transaction with a database lock, and then repeats it, undoes it or kills its worker. With no unique key on the ledger, 20 of its 105 cases failed.
 That also showed that a table made without the key would lose the guarantee in silence, so the insert now names its conflict, which PostgreSQL refuses on such a table.
 `RemoteStepsTest` and the marketplace run Skald's side under seeded faults. A restore is tested only on real nodes, in `test_worker_sagas.py`.
+
+## An independent test
+
+An independent tester ran 5,000 sales on three real nodes, each with a TypeScript step and a Python step that wrote two rows in PostgreSQL. The steps threw, refused between their rows, or outlasted their time-out.
+Each worker was killed every 15 to 30 s, and one was frozen too, beside nodes' deaths, a split and a deploy. Another 60 sagas timed out while both were frozen, and 655 were repeated after a restore.
+Every step was whole and done once, or undone once. The 140 repeats that the old cluster had undone were refused.
