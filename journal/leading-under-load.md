@@ -80,3 +80,11 @@ C2 needs over 13 CPU-s, and gets 0.4 of a core beside the loops.
 | C1 alone | 5,202 |
 
 So neither helps, and we left `Retry-After` alone: the clients that it sends away are the backlog. Serving the newest starts first might make new checkouts normal sooner, and was not built.
+
+## An independent test of late answers
+
+An independent tester read the change, and wrote `LateAnswersTest`. It hands shards over beside splits, cuts, pauses and power cuts, loses a thirtieth of the frames that carry answers, and repeats others up to 6 s later.
+Its bank declines without looking at the key, so any doubt that is wrongly cleared shows. In 20 seeds, about 1,500 answers were passed on, and every sale that ended agreed with the bank.
+
+- **A reader that hung cost the former leader a thread for each call.** Ten calls of one object hung ten times there, where a leader hangs once and quarantines the object. A node halts at 256 such threads. The former leader now stops reading at the first hang, and its successor repeats the rest.
+- **Random faults never used a call's number twice,** so those seeds passed with the comparison of marks taken out. A test now delivers another call's decline, and that bug is planted.

@@ -168,3 +168,16 @@ A move's last batch asks for the time first, since its group applies no later en
 - A batch that was answered counts from the election if its maker restarts within 5 s, and every other holder has lost it. [The two histories](unavoidable-limits.md#a-leader-that-restarts-just-after-a-suspension) are the same then.
 - Only memory tells of a suspension of under a second. If the maker dies before its next commit, and the next leader has restarted too or got the batch late, a wait can be short by that much, as in 0.5.0.
 - A restore from a copy of a stopped cluster gives no verdict. Nor does a second restart of two replicas that each got the batch from a later leader, without its opening entry.
+
+## An independent test of verdicts
+
+An independent tester wrote `LastBatchStormTest`, for three and five copies, and found no wrong time.
+
+| faults | seeds |
+| --- | --- |
+| A busy shard loses power with some followers cut off, and its nodes return up to 15 s apart. | 60 |
+| A leader is suspended for three times the retention, during a move or just after one, beside dead followers. It restarts up to twice, and its clock is set at any moment. | 100 |
+
+With `last-batch-trusted` planted, 3 of 30 seeds of the second kind fail. None of 40 fails if `ExpiryClock` does not wait for a verdict, and nor does `SuspendedStartTest`. That wait matters only if a follower applies a batch well before the verdict that commits it.
+
+The changed tests lose nothing that still holds. `orItRestartsBeforeItHearsTheOnlyPeerThatWasLeft` no longer shows that the entry is gone, which is no longer promised, and it looks nearer to the deadline.

@@ -57,6 +57,9 @@ The cursor is a second judge of JSON, which we had avoided. So it only accepts, 
 **Signals did not either.** Each read its saga's row from RocksDB three times, and now does once, but the repeats had been the cheap reads. Reading 32 messages' rows in one call (f9b7bfe9) took 127 µs a signal against 125, so we removed it.
 That figure covers the signal, a last step and the saga's end on three replicas, with 500,000 waiting. A fifth is RocksDB finding blocks, in misses of the processor's cache that its batches don't overlap.
 
+An independent tester gave 20,000 damaged bodies and 20,000 damaged batches to the builds before and after the cursor. They had escapes, half pairs, duplicates, byte-order marks, long names and deep nesting.
+Both builds took the same 810, with the same values. 0.5.0 differed only in refusing 25 whole numbers that were written as `1.0` or `1e2`.
+
 ## An event's roofline
 
 The least assumes 5 instructions a nanosecond, misses of 100 ns that overlap eight at a time, and a commit for every 400 events. An event makes about 300 bytes of rows, which are 110 in the log.

@@ -50,6 +50,10 @@ public final class AnswersOwed {
 
   /** Passes on the answers that have come. It runs the application's code, which reads them. */
   public void send() {
+    if (context.user.running() != null) {
+      // That code has hung. Only a leader can quarantine it, and each further call could hang too.
+      open.clear();
+    }
     for (InFlightCall flight; (flight = ended.poll()) != null; ) {
       if (open.remove(flight)) {
         Slot slot = flight.slot();
