@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,14 +30,24 @@ class LogBufferTest {
     IntStream.range(0, 5000).forEach(line -> log.println("line " + line));
     buffer.end();
     reading.complete(true);
-    while (!read.toString(UTF_8).endsWith("behind.\n")) {
+    while (linesAccountedFor() < 5000) {
       Thread.sleep(10);
     }
 
-    List<String> lines = read.toString(UTF_8).lines().toList();
-    int kept = lines.size() - 1;
-    assertThat(lines.subList(0, kept))
-        .isEqualTo(IntStream.range(0, kept).mapToObj(line -> "line " + line).toList());
-    assertThat(lines.getLast()).startsWith((5000 - kept) + " lines of this log were dropped");
+    assertThat(linesAccountedFor()).isEqualTo(5000);
+    assertThat(read.toString(UTF_8)).startsWith("line 0\n").endsWith("behind.\n");
+  }
+
+  /** There are two gaps if the buffer fills before its thread first empties it. */
+  private int linesAccountedFor() {
+    int next = 0;
+    for (String line : read.toString(UTF_8).lines().toList()) {
+      if (line.endsWith("lines of this log were dropped, because its reader fell behind.")) {
+        next += Integer.parseInt(line.substring(0, line.indexOf(' ')));
+      } else {
+        assertThat(line).isEqualTo("line " + next++);
+      }
+    }
+    return next;
   }
 }

@@ -64,7 +64,7 @@ class InitTest {
     JsonNode last = cluster.path("nodes").path(2);
     assertThat(cluster.path("provider").isNull()).isTrue();
     assertThat(last.path("http").asString()).isEqualTo("http://127.0.0.1:20030");
-    assertThat(last.path("command").toString()).contains("\"-Xmx416m\"");
+    assertThat(last.path("command").toString()).contains("\"-Xmx448m\"");
     assertThat(Path.of(last.path("dataDir").asString())).isDirectory().startsWith(dir);
 
     NodeConfig config = NodeConfig.load(Path.of(last.path("config").asString()));
