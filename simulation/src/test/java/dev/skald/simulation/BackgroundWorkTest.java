@@ -13,17 +13,22 @@ import dev.skald.api.Service;
 import dev.skald.api.Turn;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
+import dev.skald.core.scheduler.LoadMeter;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.Shop.Period;
+import dev.skald.testkit.FakeRequest;
 import dev.skald.testkit.FakeResponse;
 import dev.skald.testkit.cluster.Costs;
 import dev.skald.testkit.cluster.Delay;
+import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Snapshot;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
@@ -54,6 +59,7 @@ public class BackgroundWorkTest {
                           .withKeyLifetime(Duration.ofDays(2))));
 
   private final CompletableFuture<Http.Response> opening = new CompletableFuture<>();
+  private final Set<Integer> numbers = new HashSet<>();
   private int stamped;
 
   @Test
@@ -81,6 +87,20 @@ public class BackgroundWorkTest {
     shop.run(6);
 
     assertThat(stamped).isEqualTo(PIECES);
+  }
+
+  @Test
+  void sagasNearTheirDeadlinesPassABacklogThatYields() {
+    shop.cluster.outside().serve("office.example", this::stamp);
+    open("patient", 0, PIECES);
+    shop.run(2);
+    open("pressed", PIECES, GROUP);
+    shop.run(6);
+    shop.cluster.nodes().forEach(BackgroundWorkTest::congest);
+    opening.complete(FakeResponse.status(200));
+    shop.run(3);
+
+    assertThat(numbers).hasSizeLessThan(PIECES).filteredOn(n -> n >= PIECES).hasSize(GROUP);
   }
 
   @Test
@@ -120,6 +140,12 @@ public class BackgroundWorkTest {
     assertThat(millisToBackUp()).isGreaterThan(idle + 1000);
   }
 
+  /** Its syncs have lately been slow, and nothing tells it otherwise. */
+  private static void congest(Node node) {
+    LoadMeter meter = node.host().load().newMeter();
+    IntStream.range(0, 50).forEach(tick -> meter.observeDisk(20, 100));
+  }
+
   private long millisToBackUp() throws IOException {
     long began = shop.now();
     new Snapshot.Taker(shop.cluster).take();
@@ -129,13 +155,18 @@ public class BackgroundWorkTest {
   /** The office holds the first calls unanswered, until all the rest are old. */
   private void pileUp(String saga) {
     shop.cluster.outside().serve("office.example", this::stamp);
-    for (int first = 0; first < PIECES; first += GROUP) {
-      tell("d" + first, "open", new Desk.Open(saga, first));
-    }
+    open(saga, 0, PIECES);
     shop.run(7);
   }
 
+  private void open(String saga, int from, int count) {
+    for (int first = from; first < from + count; first += GROUP) {
+      tell("d" + first, "open", new Desk.Open(saga, first));
+    }
+  }
+
   private CompletionStage<Http.Response> stamp(Http.Request request) {
+    numbers.add(new FakeRequest(request).json(Office.Stamp.class).number());
     return opening.whenComplete((answer, failure) -> stamped++);
   }
 

@@ -1,16 +1,25 @@
 package dev.skald.core.call;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.core.context.Context;
 import dev.skald.core.scheduler.Pace;
 import dev.skald.core.state.Key;
-import java.util.HashSet;
-import java.util.Set;
+import dev.skald.core.state.KeyPage;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes background work of a service's backlog, as far as nobody is waiting for it. A call is cheap
  * to make, but its outcome is urgent work, and dear once its saga has spilled. So a backlog that
  * went as fast as its service allows would leave the loop no time for new work.
+ *
+ * <p>A line yields while its first call can wait. The calls in it that can't wait then pass the
+ * rest, so no backlog grows and no saga is undone because the line yields.
  */
 final class OldCalls {
   /** A call that has been due for this long has no client waiting for it. */
@@ -21,6 +30,11 @@ final class OldCalls {
 
   private static final long REVIEW_MILLIS = 200;
 
+  /** Reading so many calls and their deadlines costs about as much as making one. */
+  private static final int READS_A_CALL = 16;
+
+  private static final int MOST_PASSING = 4096;
+
   private static final CallQueue[] QUEUES = {
     CallQueue.RETRIES, CallQueue.HELD_STEPS, CallQueue.HELD_ACTIONS
   };
@@ -28,7 +42,8 @@ final class OldCalls {
   private final Context context;
   private final ServiceQueue calls;
   private final Pace pace;
-  private final Set<CallLine> yielding = new HashSet<>();
+  private final Map<CallLine, Backlog> yielding = new HashMap<>();
+  private ToLongFunction<Call> millisLeft = call -> 0;
   private long nextReview = Long.MIN_VALUE;
 
   OldCalls(Context context, ServiceQueue calls) {
@@ -37,44 +52,128 @@ final class OldCalls {
     pace = context.env.load().oldCalls;
   }
 
-  /** Judges each line by its first call, since it costs a read to learn a deadline. */
   void review(long now, ToLongFunction<Call> millisLeft) {
     if (now < nextReview) {
       return;
     }
     nextReview = now + REVIEW_MILLIS;
-    yielding.clear();
+    this.millisLeft = millisLeft;
     for (CallQueue queue : QUEUES) {
       for (CallLine line : calls.lines(queue)) {
-        Key row = calls.firstDue(line);
-        long waited = row == null ? 0 : context.passed() - calls.due(row);
-        if (row != null && waited >= OLD_MILLIS && canWait(calls.get(row), waited, millisLeft)) {
-          yielding.add(line);
+        Key first = calls.firstDue(line);
+        if (first != null && patienceMillis(first) > 0) {
+          yielding.computeIfAbsent(line, Backlog::new);
+        } else {
+          yielding.remove(line);
         }
       }
     }
   }
 
-  private static boolean canWait(Call call, long waited, ToLongFunction<Call> millisLeft) {
-    return call.purpose() != Call.Purpose.UNDO
-        && (call.purpose() != Call.Purpose.STEP
-            || millisLeft.applyAsLong(call) > Math.max(FAR_MILLIS, waited));
+  /** For how much longer that call can wait. */
+  private long patienceMillis(Key row) {
+    long waited = context.passed() - calls.due(row);
+    if (waited < OLD_MILLIS) {
+      return 0;
+    }
+    Call call = calls.get(row);
+    if (call.purpose() == Call.Purpose.UNDO) {
+      return 0;
+    }
+    long left = call.purpose() == Call.Purpose.STEP ? millisLeft.applyAsLong(call) : Long.MAX_VALUE;
+    return Math.min(left - FAR_MILLIS, (left - waited) / 2);
   }
 
-  boolean mayGo(CallLine line, long now) {
-    return !yielding.contains(line) || pace.waitMillis(now) == 0;
+  boolean anyMayGo(CallLine line, long now) {
+    Backlog backlog = yielding.get(line);
+    return backlog == null || !backlog.passing.isEmpty() || pace.waitMillis(now) == 0;
   }
 
-  void went(CallLine line, long now) {
-    if (yielding.contains(line)) {
-      pace.book(1, now);
+  /** Gives a turn to {@code first}, to a call that passes it, or to none. */
+  @Nullable Key choose(CallLine line, Key first, BooleanSupplier pressed, long now) {
+    Backlog backlog = yielding.get(line);
+    return backlog == null ? first : backlog.choose(first, pressed, now);
+  }
+
+  void joined(Key row) {
+    Backlog backlog = yielding.get(calls.lineOf(row));
+    if (backlog != null) {
+      backlog.letPass(row);
     }
   }
 
-  /** A call that joins a line earns it a turn, so that no backlog grows because it yields. */
-  void joined(CallLine line) {
-    if (yielding.contains(line)) {
-      pace.grant(1);
+  /** A line that yields. It is searched a page for each call that it makes. */
+  private final class Backlog {
+    final ArrayDeque<Key> passing = new ArrayDeque<>();
+    private final CallLine line;
+    private Key unread;
+
+    /** When a call that the search has left behind may be unable to wait. */
+    private long searchAgainAt = Long.MAX_VALUE;
+
+    private boolean lastPassed;
+
+    Backlog(CallLine line) {
+      this.line = line;
+      unread = Key.of(line.rows.key(0));
+    }
+
+    @Nullable Key choose(Key first, BooleanSupplier pressed, long now) {
+      boolean firstMayGo = pace.waitMillis(now) == 0 || pressed.getAsBoolean();
+      // The two kinds take turns, in case the service has no room for both.
+      Key passer = firstMayGo && lastPassed ? null : nextPasser();
+      if (passer == null && !firstMayGo) {
+        return null;
+      }
+      lastPassed = passer != null;
+      if (passer == null) {
+        pace.book(1, now);
+      }
+      search();
+      return requireNonNullElse(passer, first);
+    }
+
+    void letPass(Key row) {
+      passing.add(row);
+      if (passing.size() > MOST_PASSING) {
+        passing.remove();
+        searchAgainAt = Long.MIN_VALUE;
+      }
+    }
+
+    private @Nullable Key nextPasser() {
+      for (int reads = 0; reads < READS_A_CALL && !passing.isEmpty(); reads++) {
+        Key row = passing.remove();
+        if (context.rows.get(row, Call::read) != null && cannotWait(row)) {
+          return row;
+        }
+      }
+      return null;
+    }
+
+    private void search() {
+      if (passing.size() >= READS_A_CALL) {
+        return;
+      }
+      Key present = Key.of(line.rows.key(context.time.passedForCalls()));
+      KeyPage page = context.rows.pageOnce(unread, present, READS_A_CALL);
+      page.keys().stream().filter(this::cannotWait).forEach(passing::add);
+      unread = requireNonNullElse(page.next(), present);
+      if (page.next() == null && context.passed() >= searchAgainAt) {
+        unread = Key.of(line.rows.key(0));
+        searchAgainAt = Long.MAX_VALUE;
+      }
+    }
+
+    private boolean cannotWait(Key row) {
+      if (calls.isTaken(row)) {
+        return false;
+      }
+      long patience = patienceMillis(row);
+      if (patience > 0) {
+        searchAgainAt = Math.min(searchAgainAt, context.passed() + patience);
+      }
+      return patience <= 0;
     }
   }
 }

@@ -193,7 +193,7 @@ final class Throttle {
   /** With a slow service, the line's window would take too many round trips to grow by itself. */
   private void holdBack(Call call, long due, long now) {
     Key row = calls.add(CallQueue.heldBack(call), due, call);
-    old.joined(calls.lineOf(row));
+    old.joined(row);
     Window usual = windowOf(call);
     if (!usual.troubled(now)) {
       windowOf(calls.lineOf(row)).widenTo((int) (HELD_WIDTH * usual.inFlight()));
@@ -283,7 +283,7 @@ final class Throttle {
         if (calls.firstDue(line) != null
             && windowOf(line).open(now)
             && mayRisk(HELD[i], windowOf(line))
-            && old.mayGo(line, now)) {
+            && old.anyMayGo(line, now)) {
           return bodies.hasRoom();
         }
       }
@@ -433,12 +433,12 @@ final class Throttle {
       List<CallLine> lines = calls.lines(queue);
       for (int at = 0; at < lines.size(); at++) {
         CallLine line = lines.get(at);
-        Key row = calls.firstDue(line);
-        if (row != null
-            && windowOf(line).room(now) > 0
-            && mayRisk(queue, windowOf(line))
-            && (old.mayGo(line, now) || admission.pressed(inFlight))) {
-          old.went(line, now);
+        Key first = calls.firstDue(line);
+        Key row =
+            first != null && windowOf(line).room(now) > 0 && mayRisk(queue, windowOf(line))
+                ? old.choose(line, first, () -> admission.pressed(inFlight), now)
+                : null;
+        if (row != null) {
           lines.add(lines.remove(at));
           Slot slot = calls.slotOf(row);
           return new Choice(this, queue, slot, calls.get(slot), windowOf(line));

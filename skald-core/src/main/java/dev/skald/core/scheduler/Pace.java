@@ -62,11 +62,6 @@ public final class Pace {
     return wait;
   }
 
-  /** Lets so much more work go than the rate allows, unless there is room for it anyway. */
-  public synchronized void grant(long amount) {
-    balance = Math.min(balance + amount, Math.max(balance, BURST_MILLIS * perMilli));
-  }
-
   /** Whether live work waits so often that the rate is falling, or is at its floor. */
   public boolean yielding() {
     return host.waiting() > TOLERATED_WAITING;
