@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Overview;
+import dev.skald.core.environment.RejoinPacer;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster gets back to three copies by itself, though its links are uneven, cut or one-way. */
 class HealingTest {
@@ -83,6 +86,31 @@ class HealingTest {
           assertEmptiedWithin(stage, 3, REBUILD_MILLIS + 10_000);
 
           assertThat(look(stage).nodes().get(4).state()).isEqualTo("joining");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewNodeIsGivenNothingUntilItIsWarmOrIsNeeded(boolean needed) {
+    play(
+        4,
+        8,
+        (stage, operator) -> {
+          operator.add();
+          stage.await(() -> stage.cluster.nodes().size() == 5);
+          RejoinPacer newcomer = stage.cluster.node(4).host().rejoinPacer();
+          newcomer.setCold(true);
+          stage.time.runFor(8000);
+          assertThat(stage.cluster.topology().shardsOn(4)).isEmpty();
+          assertThat(look(stage).settled()).isFalse();
+
+          if (needed) {
+            stage.cluster.node(3).losePower();
+          } else {
+            newcomer.setCold(false);
+          }
+
+          stage.await(() -> !stage.cluster.topology().shardsOn(4).isEmpty());
         });
   }
 

@@ -116,7 +116,8 @@ public final class Directory {
     // A node that has had no answer may be out of reach, and could take no copy.
     if (node != null
         && (node.state() == State.JOINING || node.state() == State.ABSENT)
-        && heartbeat.version() > 0) {
+        && heartbeat.version() > 0
+        && !isLeftToTrain(node, heartbeat.pace())) {
       LOG.info("{} has joined the cluster.", node.name());
       metadata.put(node.in(State.ACTIVE));
     }
@@ -148,6 +149,19 @@ public final class Directory {
         knowsAllOf(sender, heartbeat.run(), now) ? heartbeat.run() : 0,
         its,
         builds.receive(sender, heartbeat.build()));
+  }
+
+  /**
+   * A newcomer that can't lead yet would only take shards from nodes that can, and they would
+   * gather on the rest. So it waits, unless a missing copy may need it.
+   */
+  private boolean isLeftToTrain(NodeSpec node, @Nullable Pace pace) {
+    return node.state() == State.JOINING
+        && !node.router()
+        && pace != null
+        && pace.training()
+        && context.env.topology().shards().stream()
+            .allMatch(shard -> shard.nodes().stream().allMatch(census::live));
   }
 
   /**

@@ -125,6 +125,7 @@ public record Overview(
             && orders.isEmpty()
             && state.givenUp().isEmpty()
             && state.led().size() == shards.size()
+            && state.live().stream().noneMatch(n -> state.nodes().get(n).state() == State.JOINING)
             && state.nodes().stream()
                 .allMatch(n -> !EMPTYING.contains(n.state()) || held.get(n.id()).isEmpty());
     return new Overview(

@@ -10,17 +10,18 @@ import dev.skald.model.wire.Output;
  * @param turns the most that one of its loops ran in the last second, backlogs included
  * @param warm whether it has led for long enough to have compiled a leader's code
  * @param outpaced whether it answers its leaders much later than their other followers do
+ * @param training whether it has just started, and is not yet fit to lead a busy shard
  */
-public record Pace(Load load, long turns, boolean warm, boolean outpaced) {
+public record Pace(Load load, long turns, boolean warm, boolean outpaced, boolean training) {
   /** A loop's share of time is reported in hundredths. */
   private static final double LEAST_BUSY = 0.01;
 
   static Pace read(Input in) {
-    return new Pace(Load.read(in), in.varlong(), in.bool(), in.bool());
+    return new Pace(Load.read(in), in.varlong(), in.bool(), in.bool(), in.bool());
   }
 
   void writeTo(Output out) {
-    load.writeTo(out).varint(turns).bool(warm).bool(outpaced);
+    load.writeTo(out).varint(turns).bool(warm).bool(outpaced).bool(training);
   }
 
   /** Whether it has work and mostly keeps that waiting, though it is warm. */

@@ -405,7 +405,7 @@ public final class Host {
     @Override
     public Pace pace() {
       long[] turns = workers.stream().mapToLong(worker -> worker.shards().turns()).toArray();
-      return meter.read(turns, env.load().now(), health.slow());
+      return meter.read(turns, env.load().now(), health.slow(), env.rejoinPacer().cold());
     }
 
     @Override

@@ -21,7 +21,7 @@ final class PaceMeter {
   }
 
   /** {@code turns} has what each loop has run since it started. */
-  Pace read(long[] turns, Load load, boolean outpaced) {
+  Pace read(long[] turns, Load load, boolean outpaced, boolean training) {
     long elapsed = loop.millis() - countedAt;
     if (elapsed >= LEAST_MILLIS) {
       long[] earlier = Arrays.copyOf(before, turns.length);
@@ -32,6 +32,7 @@ final class PaceMeter {
       before = turns;
       countedAt += elapsed;
     }
-    return new Pace(load, rate, Arrays.stream(turns).sum() >= loop.turnsToWarmUp(), outpaced);
+    boolean warm = Arrays.stream(turns).sum() >= loop.turnsToWarmUp();
+    return new Pace(load, rate, warm, outpaced, training);
   }
 }
