@@ -179,10 +179,20 @@ class PlannedChangesTest {
     assertDeclined("s", 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void norDoTheyInAMove(int member) {
+    int leaver = cluster.topology().shards().getFirst().nodes().get(member);
+    assertThat(mostHeldUpBy(() -> operator.tell("drain", cluster.node(leaver)))).isLessThan(3);
+    assertThat(cluster.topology().shardsOn(leaver)).isEmpty();
+    assertDeclined("s", 100);
+  }
+
   @Test
-  void butTheyDoInAMove() {
-    int follower = cluster.topology().shards().getFirst().nodes().getLast();
-    int most = mostHeldUpBy(() -> operator.tell("drain", cluster.node(follower)));
+  void butTheyDoInASplit() {
+    ShardSpec whole = cluster.topology().shards().getFirst();
+    Request split = Request.cluster("split", whole.id() + "-" + whole.end(), new byte[0]);
+    int most = mostHeldUpBy(() -> gateway.submit(List.of(split), answers -> {}));
 
     OpenBug.expect(
         "A service is held while its last attempts end",

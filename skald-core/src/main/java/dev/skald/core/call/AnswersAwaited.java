@@ -38,6 +38,14 @@ public final class AnswersAwaited {
     }
   }
 
+  /** The shard has moved, and its next group may elect a leader before the last one is heard. */
+  public void expect(long now) {
+    if (now >= lapsesAt) {
+      total = Integer.MAX_VALUE;
+      lapsesAt = now + SILENCE_MILLIS;
+    }
+  }
+
   /** Call it at each tick of a replica that does not lead, in case it never does. */
   public void forgetIfLapsed(long now) {
     if (now >= lapsesAt) {

@@ -9,15 +9,15 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * The attempts that a leader had in flight as it handed its shard over. Its node reads their
- * answers, and tells the successor's {@link AnswersAwaited} how each has ended. So a hand-over
- * neither waits for them nor leaves them in doubt. Nothing is sent twice: a call whose answer is
- * lost is repeated, as after a failure.
+ * The attempts that a leader had in flight as it handed its shard over, or moved it. Its node reads
+ * their answers, and tells each possible successor's {@link AnswersAwaited} how they have ended. So
+ * the change neither waits for them nor leaves them in doubt. Nothing is sent twice: a call whose
+ * answer is lost is repeated, as after a failure.
  */
 public final class AnswersOwed {
   private final Context context;
   private final int term;
-  private final int successor;
+  private final List<Integer> successors;
   private final Set<InFlightCall> open;
   private final int total;
 
@@ -27,12 +27,12 @@ public final class AnswersOwed {
   AnswersOwed(
       Context context,
       int term,
-      int successor,
+      List<Integer> successors,
       List<InFlightCall> flights,
       Queue<InFlightCall> ended) {
     this.context = context;
     this.term = term;
-    this.successor = successor;
+    this.successors = successors;
     this.ended = ended;
     open = new HashSet<>(flights);
     total = flights.size();
@@ -44,7 +44,7 @@ public final class AnswersOwed {
     long now = context.loop.millis();
     open.removeIf(flight -> !flight.ended() && now > flight.deadline());
     if (!open.isEmpty()) {
-      context.loop.send(successor, newFrame().toBytes());
+      tell(newFrame());
     }
   }
 
@@ -62,13 +62,18 @@ public final class AnswersOwed {
         Output frame = newFrame();
         new LateAnswer(slot.number, LateAnswer.markOf(slot), flight.call(), took, ending)
             .writeTo(frame);
-        context.loop.send(successor, frame.toBytes());
+        tell(frame);
       }
     }
   }
 
   public boolean isSettled() {
     return open.isEmpty();
+  }
+
+  private void tell(Output frame) {
+    byte[] bytes = frame.toBytes();
+    successors.forEach(node -> context.loop.send(node, bytes));
   }
 
   private Output newFrame() {

@@ -655,12 +655,12 @@ public final class Calls implements CallIntake {
   }
 
   /** Just before {@link #close}, once all its batches have committed. */
-  public AnswersOwed passOn(int term, int successor) {
+  public AnswersOwed passOn(int term, List<Integer> successors) {
     List<InFlightCall> owed =
         flights.stream()
             .filter(flight -> passesOn && flight.canBePassedOn() && flight.launched())
             .toList();
-    return new AnswersOwed(context, term, successor, owed, ended);
+    return new AnswersOwed(context, term, successors, owed, ended);
   }
 
   /** Before anything else, has it take the last leader's answers rather than repeat those calls. */

@@ -535,8 +535,8 @@ public final class Leader {
     return calls.windDown(mostMillis, passesOn);
   }
 
-  public AnswersOwed passAnswersOn(int term, int successor) {
-    return calls.passOn(term, successor);
+  public AnswersOwed passAnswersOn(int term, List<Integer> successors) {
+    return calls.passOn(term, successors);
   }
 
   public void await(AnswersAwaited answers) {

@@ -114,6 +114,11 @@ public final class Mover {
     }
   }
 
+  /** Once it is {@link #closing}, the members of the next group. */
+  public List<Integer> nextNodes() {
+    return recorded().nodes();
+  }
+
   private ShardSpec recorded() {
     return Placement.get(context.rows, group);
   }

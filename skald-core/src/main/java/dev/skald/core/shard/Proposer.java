@@ -96,6 +96,8 @@ final class Proposer {
   private long proposedAt;
   private int successor = Replica.NOBODY;
 
+  private boolean passedToNextGroup;
+
   Proposer(
       int node,
       int term,
@@ -188,6 +190,12 @@ final class Proposer {
       propose(entry);
     }
     Speculation current = speculation;
+    if (current != null && ended && !proposing && !passedToNextGroup) {
+      passedToNextGroup = true;
+      sendOutputs();
+      onHandOver.accept(
+          Replica.NOBODY, current.leader().passAnswersOn(term, current.mover().nextNodes()));
+    }
     if (current == null || ended) {
       return false;
     }
@@ -215,7 +223,7 @@ final class Proposer {
       dropSpeculation(node);
       propose(split);
     } else if (successor != Replica.NOBODY) {
-      onHandOver.accept(successor, leader.passAnswersOn(term, successor));
+      onHandOver.accept(successor, leader.passAnswersOn(term, List.of(successor)));
       end(successor);
       replica.transferTo(successor);
     }
@@ -332,7 +340,7 @@ final class Proposer {
    * Begins one change at a time, and none unless the replica is {@code free}. {@code successors}
    * gives the node to hand over to, or nobody.
    */
-  void tick(boolean free, IntSupplier successors) {
+  void tick(boolean free, boolean passesAnswersOn, IntSupplier successors) {
     Speculation current = speculation;
     if (current == null) {
       if (!stoppage.isEmpty() && !proposing) {
@@ -342,11 +350,15 @@ final class Proposer {
     }
     current.leader().tick();
     current.archiver().tick();
-    BooleanSupplier woundDown = () -> current.leader().windDownCalls(WIND_DOWN_MILLIS, false);
+    Leader leader = current.leader();
     if (free && unchanging(current) && !checkpoints.backlogged()) {
-      current.splitter().tick(woundDown);
+      current.splitter().tick(() -> leader.windDownCalls(WIND_DOWN_MILLIS, false));
     }
-    current.mover().tick(free && unchanging(current), woundDown);
+    current
+        .mover()
+        .tick(
+            free && unchanging(current),
+            () -> leader.windDownCalls(WIND_DOWN_MILLIS, passesAnswersOn));
     if (unchanging(current)) {
       successor = successors.getAsInt();
     }

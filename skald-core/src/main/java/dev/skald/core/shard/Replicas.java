@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.environment.Environment;
@@ -7,6 +8,7 @@ import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.reconfiguration.SplitChild;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,10 @@ final class Replicas {
   private final Supplier<Topology> saved;
   private final SplitChild.Receiver childReceiver;
   final LeaderStarts leaderStarts;
+
+  /** What former leaders still owe their successors, though their replicas may have gone. */
+  final List<AnswersOwed> owed = new ArrayList<>();
+
   private final ChildBootstrap childBootstrap;
   private final Map<Integer, ShardSupervisor> byId = new TreeMap<>();
   private final Set<Integer> dropping = new HashSet<>();
@@ -150,7 +156,7 @@ final class Replicas {
   private void open(ShardSpec spec) {
     unclaimed.remove(spec.id());
     ShardSupervisor supervisor =
-        new ShardSupervisor(env, spec, loop, storage, childReceiver, leaderStarts);
+        new ShardSupervisor(env, spec, loop, storage, childReceiver, leaderStarts, owed::add);
     byId.put(spec.id(), supervisor);
     all = List.copyOf(byId.values());
     repeatAssumedLost(supervisor);

@@ -47,7 +47,6 @@ import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,7 +82,7 @@ final class Shard implements Replica.Owner {
   private final RetainedCut retainedCut;
   private final HungCode hungCode = new HungCode();
   private final AnswersAwaited awaited = new AnswersAwaited();
-  private final List<AnswersOwed> owed = new ArrayList<>();
+  private final Consumer<AnswersOwed> onOwed;
   private final Stoppages stoppages;
   private final LeaderStarts leaderStarts;
   private final long lastIndexAtOpen;
@@ -117,6 +116,7 @@ final class Shard implements Replica.Owner {
       Counters counters,
       SplitChild.Receiver childReceiver,
       LeaderStarts leaderStarts,
+      Consumer<AnswersOwed> onOwed,
       Consumer<DamagedException> onDamage) {
     this.onDamage = onDamage;
     this.env = env;
@@ -127,6 +127,7 @@ final class Shard implements Replica.Owner {
     this.counters = counters;
     this.childReceiver = childReceiver;
     this.leaderStarts = leaderStarts;
+    this.onOwed = onOwed;
     lastIndexAtOpen = log.lastIndex();
     placement = new LeaderPlacement(env, loop);
     if (spec.isOn(env.node())) {
@@ -198,6 +199,7 @@ final class Shard implements Replica.Owner {
     if (regroups) {
       LOG.info("Shard {} is now on nodes {}.", spec.id(), spec.nodes());
       stopLeading(spec.nodes().getFirst());
+      awaited.expect(loop.millis());
       replica.close();
       env.leaders().observe(spec.id(), spec.nodes().getFirst());
       env.leaders().observe(spec.id(), Leaders.NOBODY);
@@ -282,15 +284,7 @@ final class Shard implements Replica.Owner {
     replica.flush();
   }
 
-  /** Whether it has handed over, and its successor still waits for the answers to some calls. */
-  boolean owesAnswers() {
-    return !owed.isEmpty();
-  }
-
   void beginRound(Scheduler scheduler) {
-    for (int i = 0; i < owed.size(); i++) {
-      owed.get(i).send();
-    }
     if (proposer != null) {
       scheduler.offer(proposer.beginRound(reconfiguration.ended()), onDamage);
     }
@@ -431,9 +425,12 @@ final class Shard implements Replica.Owner {
     tryToStart(proposer);
   }
 
+  /** {@code successor} is nobody if the shard's next group is to elect one. */
   private void handingOver(int successor, AnswersOwed answers) {
-    owed.add(answers);
-    placement.handingOver(successor, spec);
+    onOwed.accept(answers);
+    if (successor != Replica.NOBODY) {
+      placement.handingOver(successor, spec);
+    }
   }
 
   private void tryToStart(Proposer elected) {
@@ -626,8 +623,6 @@ final class Shard implements Replica.Owner {
     if (leads()) {
       placement.offerIfDue(spec, replica, burden, counters.load());
     }
-    owed.forEach(AnswersOwed::tick);
-    owed.removeIf(AnswersOwed::isSettled);
     if (!leads()) {
       awaited.forgetIfLapsed(loop.millis());
     }
@@ -637,6 +632,7 @@ final class Shard implements Replica.Owner {
       // A split is not over until its upper half has committed an entry.
       proposer.tick(
           splitChild == null && willingness != Willingness.LEAVING,
+          passesAnswersOn(),
           () -> chooseSuccessor(willingness));
     }
     if (proposer != null && awaitsStart) {
@@ -670,12 +666,15 @@ final class Shard implements Replica.Owner {
       return successor;
     }
     long mostMillis = own == Willingness.LEAVING ? LAST_CALLS_MILLIS : Proposer.WIND_DOWN_MILLIS;
-    boolean passesOn = env.clusterMap().agreement().writes(Format.V6);
-    if (current.leader().windDownCalls(mostMillis, passesOn)) {
+    if (current.leader().windDownCalls(mostMillis, passesAnswersOn())) {
       return successor;
     }
     placement.keepClaimOf(successor);
     return Replica.NOBODY;
+  }
+
+  private boolean passesAnswersOn() {
+    return env.clusterMap().agreement().writes(Format.V6);
   }
 
   long queueDelayMillis() {

@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.Directory;
@@ -107,7 +108,10 @@ public final class ShardRunner {
   /** Takes a frame for the shard {@code target}, and returns whether a replica here took it. */
   public boolean receive(int node, Frames.Kind kind, int target, Input frame) {
     ShardSupervisor supervisor = replicas.get(target);
-    boolean forAnyReplica = kind == Frames.Kind.REPLICATION || kind == Frames.Kind.MOVE_POLL;
+    boolean forAnyReplica =
+        kind == Frames.Kind.REPLICATION
+            || kind == Frames.Kind.MOVE_POLL
+            || kind == Frames.Kind.LATE_ANSWER;
     if (supervisor == null
         || supervisor.uninvited()
         || (!forAnyReplica && !supervisor.spec().isOn(env.node()))) {
@@ -152,6 +156,9 @@ public final class ShardRunner {
 
   /** Runs turns and proposes batches. Returns whether there is more to do at once. */
   public boolean work() {
+    for (int i = 0; i < replicas.owed.size(); i++) {
+      replicas.owed.get(i).send();
+    }
     scheduler.beginRound();
     Consumer<Shard> begin = shard -> shard.beginRound(scheduler);
     for (ShardSupervisor supervisor : replicas.all()) {
@@ -182,17 +189,17 @@ public final class ShardRunner {
     Burden burden = measureBurden();
     replicas.childBootstrap().tick();
     replicas.leaderStarts.tick();
+    replicas.owed.forEach(AnswersOwed::tick);
+    replicas.owed.removeIf(AnswersOwed::isSettled);
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     int led = 0;
     long ran = turns;
-    boolean owes = false;
     List<ReplicaHealth> members = new ArrayList<>();
     Map<Integer, Leadership> taking = new TreeMap<>();
     for (ShardSupervisor supervisor : replicas.all()) {
       supervisor.tick(willingness, burden);
       ran += supervisor.takeWork();
       led += supervisor.test(Shard::leads) ? 1 : 0;
-      owes |= supervisor.test(Shard::owesAnswers);
       if (supervisor.spec().isOn(env.node())) {
         members.add(supervisor.health());
       }
@@ -210,7 +217,7 @@ public final class ShardRunner {
     }
     env.shares().addLeaders(led - leading);
     leading = led;
-    handedOver = led == 0 && !owes;
+    handedOver = led == 0 && replicas.owed.isEmpty();
     leaderships = taking;
     turns = ran;
     return members;

@@ -1,5 +1,6 @@
 package dev.skald.core.shard;
 
+import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Leadership;
@@ -58,6 +59,7 @@ final class ShardSupervisor {
   private final Store store;
   private final SplitChild.Receiver childReceiver;
   private final LeaderStarts leaderStarts;
+  private final Consumer<AnswersOwed> onOwed;
   private final Counters counters = new Counters();
   private final Set<Integer> assumedLost = new TreeSet<>();
 
@@ -83,7 +85,9 @@ final class ShardSupervisor {
       Loop loop,
       Storage storage,
       SplitChild.Receiver childReceiver,
-      LeaderStarts leaderStarts) {
+      LeaderStarts leaderStarts,
+      Consumer<AnswersOwed> onOwed) {
+    this.onOwed = onOwed;
     this.leaderStarts = leaderStarts;
     this.childReceiver = childReceiver;
     this.env = env;
@@ -149,7 +153,16 @@ final class ShardSupervisor {
     try {
       Shard opened =
           new Shard(
-              env, spec, loop, log, store, counters, childReceiver, leaderStarts, this::failed);
+              env,
+              spec,
+              loop,
+              log,
+              store,
+              counters,
+              childReceiver,
+              leaderStarts,
+              onOwed,
+              this::failed);
       shard = opened;
       if (first) {
         opened.replica().waiveGuard(0);
