@@ -1,6 +1,7 @@
 package dev.skald.node;
 
 import dev.skald.api.App;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.BeyondRepairException;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
@@ -176,6 +177,10 @@ public final class Skald implements AutoCloseable {
   /** What {@code GET /health} says. */
   public boolean healthy() {
     return node.healthy();
+  }
+
+  Topology topology() {
+    return node.host.clusterMap().topology();
   }
 
   /** Blocks until another thread has closed it. */

@@ -1,5 +1,6 @@
 package dev.skald.node;
 
+import dev.skald.core.cluster.ShardSpec;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;
 import dev.skald.node.training.CourierServer;
@@ -23,7 +24,8 @@ import java.util.stream.IntStream;
 /**
  * Puts nodes in this process under a made-up load, on loopback, so that the JVM learns and compiles
  * their code. It uses nothing of the user's application or cluster. For the start-up cache there
- * are three nodes, of which one restarts. A node that {@linkplain WarmUp warms up} runs one.
+ * are three nodes, of which one restarts, and a shard splits. A node that {@linkplain WarmUp warms
+ * up} runs one.
  */
 public final class Training {
   private static final int NODES = 3;
@@ -95,10 +97,23 @@ public final class Training {
         Node.await(timeout, () -> visitors.answered() >= requests / 20);
         nodes.removeLast().close();
         nodes.add(start(NodeConfig.load(configs.getLast()), courier));
-        Node.await(timeout, () -> nodes.getLast().healthy() && visitors.answered() >= requests);
+        Node.await(timeout, nodes.getLast()::healthy);
+        split(nodes.getFirst(), visitors, timeout);
+        long enough = Math.max(requests, visitors.answered() + requests / 3);
+        Node.await(timeout, () -> visitors.answered() >= enough);
         return visitors.answers();
       }
     }
+  }
+
+  /**
+   * A split takes branches all over the hottest code. If the profiles lacked those, every replica
+   * would discard that code at once, under load.
+   */
+  private static void split(Skald node, Visitors visitors, Duration timeout) {
+    ShardSpec whole = node.topology().shards().getLast();
+    Node.await(timeout, () -> visitors.split(whole.id() + "-" + whole.end(), node.adminToken()));
+    Node.await(timeout, () -> node.topology().shards().getLast().id() != whole.id());
   }
 
   private static Skald start(NodeConfig config, CourierServer courier) {

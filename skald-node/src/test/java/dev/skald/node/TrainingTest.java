@@ -36,7 +36,8 @@ class TrainingTest {
               "batch 200",
               "call 200",
               "schedule 200",
-              "read 200")
+              "read 200",
+              "split 200")
           .doesNotContainKeys("saga 400", "repeat 409", "call 404", "call 500");
     } finally {
       nodes.parallelStream().forEach(Skald::close);

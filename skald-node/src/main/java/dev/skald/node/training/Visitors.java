@@ -32,7 +32,7 @@ public final class Visitors implements AutoCloseable {
 
   public Visitors(List<URI> nodes, String token) {
     this.nodes = nodes;
-    headers = " HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer " + token;
+    headers = headers(token);
     for (int i = 0; i < CLIENTS; i++) {
       SplittableRandom random = new SplittableRandom(i);
       clients.add(Thread.ofPlatform().daemon().start(() -> visit(random)));
@@ -46,6 +46,25 @@ public final class Visitors implements AutoCloseable {
   /** How often each kind of request got each answer, as "read 200" or "saga undone". */
   public Map<String, Long> answers() {
     return new TreeMap<>(answers);
+  }
+
+  /** Asks for the shard with that range to be halved, and says whether it will be. */
+  public boolean split(String range, String adminToken) {
+    URI node = nodes.getFirst();
+    try (Socket socket = new Socket(node.getHost(), node.getPort());
+        HttpSocket http = new HttpSocket(socket)) {
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      http.write("POST /v1/admin/shards/" + range + "/split" + headers(adminToken), "");
+      String outcome = outcome(http.read());
+      answers.merge("split " + outcome, 1L, Long::sum);
+      return outcome.equals("200");
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private static String headers(String token) {
+    return " HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer " + token;
   }
 
   private void visit(SplittableRandom random) {
