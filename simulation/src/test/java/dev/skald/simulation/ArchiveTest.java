@@ -126,6 +126,21 @@ class ArchiveTest {
   }
 
   @Test
+  void aNewLeaderCatchesUpThoughOtherCopiesWaitForItsCongestedNode() {
+    play(
+        (stage, shop) -> {
+          for (Node node : stage.cluster.nodes()) {
+            BackgroundWorkTest.congest(node);
+            var unused = node.host().cuts().awaitPace(0, 96 << 20);
+          }
+          stage.leader(1).losePower();
+          stage.time.runFor(5000);
+
+          assertThat(shop.lagMillis()).isLessThan(3000);
+        });
+  }
+
+  @Test
   void aBucketThatIsDownHoldsNoCommitBackAndLaterGetsWhatDeadLeadersOwedIt() {
     play(
         (stage, shop) -> {

@@ -23,6 +23,9 @@ final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
   private static final int READ_BYTES = 1 << 20;
 
+  /** More than the last leader left unshipped, unless the bucket was down. It must not wait. */
+  private static final int INHERITED_BYTES = 16 << 20;
+
   private final Context context;
   private final CommittedState state;
   private final Log log;
@@ -41,8 +44,8 @@ final class Archiver {
 
   private boolean reading;
 
-  /** What has been committed during reads, and not yet made up for. */
-  private long grownBytes;
+  /** What it may read unpaced. Whatever is committed during reads is added. */
+  private long unpacedBytes = INHERITED_BYTES;
 
   /**
    * Make it before the leader's first batch is sealed.
@@ -63,7 +66,7 @@ final class Archiver {
     if (segmenter != null && index == segmenter.next() && queue.hasRoom()) {
       segmenter.take(payload);
     } else if (reading) {
-      grownBytes += payload.length;
+      unpacedBytes += payload.length;
     }
   }
 
@@ -144,8 +147,8 @@ final class Archiver {
   /** It reads at the node's pace, on top of the rate at which the log grows. */
   private void takeWhenPaced(long from, long committed, List<Log.Entry> entries) {
     long bytes = entries.stream().mapToLong(entry -> entry.payload().length).sum();
-    long owed = Math.min(bytes, grownBytes);
-    grownBytes -= owed;
+    long owed = Math.min(bytes, unpacedBytes);
+    unpacedBytes -= owed;
     long wait =
         owed == bytes ? 0 : context.env.load().copying.book(bytes - owed, context.loop.millis());
     if (wait == 0) {
