@@ -104,6 +104,27 @@ public class BackgroundWorkTest {
   }
 
   @Test
+  void soDoTheCallsThatUndosWaitFor() {
+    shop.cluster.outside().serve("office.example", this::stamp);
+    open("patient", 0, 4 * GROUP);
+    shop.run(6);
+    List<String> cancelled = IntStream.range(0, 100).mapToObj(n -> "s" + 20 * n).toList();
+    cancelled.forEach(id -> shop.ask(Request.cancel("patient", id)));
+    shop.cluster.nodes().forEach(BackgroundWorkTest::congest);
+    shop.cluster.node(0).losePower();
+    opening.complete(FakeResponse.status(200));
+    int before = stamped;
+    assertThat(shop.time.runUntil(() -> stamped > before, 5000)).isTrue();
+    shop.run(0.6);
+
+    assertThat(stamped).as("the rest yield").isLessThan(before + GROUP);
+    assertThat(cancelled)
+        .map(id -> Json.tree(shop.ask(Request.inspect("patient", id)).body()))
+        .map(saga -> saga.path("status").asString())
+        .containsOnly("compensated");
+  }
+
+  @Test
   void schedulesThatAreTenSecondsLateTakeTimeFromNewWork() {
     long dueAt = shop.time.trueMillis() + 2000;
     for (int first = 0; first < PIECES; first += GROUP) {
@@ -141,7 +162,7 @@ public class BackgroundWorkTest {
   }
 
   /** Its syncs have lately been slow, and nothing tells it otherwise. */
-  private static void congest(Node node) {
+  static void congest(Node node) {
     LoadMeter meter = node.host().load().newMeter();
     IntStream.range(0, 50).forEach(tick -> meter.observeDisk(20, 100));
   }

@@ -52,6 +52,7 @@ final class OldCalls {
     pace = context.env.load().oldCalls;
   }
 
+  /** {@code millisLeft} is 0 for a step that an undo waits for. */
   void review(long now, ToLongFunction<Call> millisLeft) {
     if (now < nextReview) {
       return;
@@ -171,7 +172,8 @@ final class OldCalls {
       }
       long patience = patienceMillis(row);
       if (patience > 0) {
-        searchAgainAt = Math.min(searchAgainAt, context.passed() + patience);
+        // Its saga may be cancelled meanwhile.
+        searchAgainAt = Math.min(searchAgainAt, context.passed() + Math.min(patience, FAR_MILLIS));
       }
       return patience <= 0;
     }

@@ -325,7 +325,7 @@ final class Throttle {
     calls.spillWaiting();
     ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
     admission.advance(now, pacer.pace(), step -> windowOf(step).troubled(now), millisLeft);
-    old.review(now, millisLeft);
+    old.review(now, step -> listener.isBeingUndone(step) ? 0 : millisLeft.applyAsLong(step));
     admission.setRetryLeft(reviewRetries(now, millisLeft), now);
   }
 
