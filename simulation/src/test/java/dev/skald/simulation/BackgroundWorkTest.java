@@ -108,20 +108,19 @@ public class BackgroundWorkTest {
     shop.cluster.outside().serve("office.example", this::stamp);
     open("patient", 0, 4 * GROUP);
     shop.run(6);
-    List<String> cancelled = IntStream.range(0, 100).mapToObj(n -> "s" + 20 * n).toList();
-    cancelled.forEach(id -> shop.ask(Request.cancel("patient", id)));
+    IntStream.range(0, 100).forEach(n -> shop.ask(Request.cancel("patient", "s" + 20 * n)));
     shop.cluster.nodes().forEach(BackgroundWorkTest::congest);
     shop.cluster.node(0).losePower();
     opening.complete(FakeResponse.status(200));
-    int before = stamped;
-    assertThat(shop.time.runUntil(() -> stamped > before, 5000)).isTrue();
-    shop.run(0.6);
+    shop.run(0.6); // The other shards end their calls, and no leader is missed yet.
+    numbers.clear();
+    assertThat(shop.time.runUntil(() -> !numbers.isEmpty(), 5000)).isTrue();
+    shop.run(0.4);
+    Set<Integer> repeatedFirst = Set.copyOf(numbers);
+    shop.run(3);
+    numbers.removeAll(repeatedFirst);
 
-    assertThat(stamped).as("the rest yield").isLessThan(before + GROUP);
-    assertThat(cancelled)
-        .map(id -> Json.tree(shop.ask(Request.inspect("patient", id)).body()))
-        .map(saga -> saga.path("status").asString())
-        .containsOnly("compensated");
+    assertThat(numbers).hasSizeGreaterThan(100).noneMatch(n -> n % 20 == 0);
   }
 
   @Test

@@ -159,7 +159,7 @@ public final class Calls implements CallIntake {
   private void spillWhile(Predicate<Slot> oldestSpills) {
     while (!resident.isEmpty() && oldestSpills.test(resident.oldest())) {
       Slot oldest = resident.oldest();
-      service(oldest.service).calls.spill(oldest);
+      service(oldest.service).spill(oldest);
     }
     anyInherited = !resident.isEmpty() && resident.oldest().number <= lastInherited;
   }

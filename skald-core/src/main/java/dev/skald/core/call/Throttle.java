@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -198,6 +199,12 @@ final class Throttle {
     if (!usual.troubled(now)) {
       windowOf(calls.lineOf(row)).widenTo((int) (HELD_WIDTH * usual.inFlight()));
     }
+  }
+
+  /** Its row keeps its due time, and so may land in the middle of a backlog. */
+  void spill(Slot slot) {
+    calls.spill(slot);
+    old.joined(Objects.requireNonNull(slot.row));
   }
 
   /** Counts a call that has not been tried, and says whether it is new rather than held back. */
