@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node takes shards as fast as it proves that it can carry them, and gives up what it can't. */
 class LeadingUnderLoadTest {
@@ -98,6 +99,29 @@ class LeadingUnderLoadTest {
 
           costEachShard(node, 0.1);
           assertThat(stage.time.runUntil(() -> leading(node) == 3, 5000)).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aNodeThatLimpedEarlierStillSharesADeadNodesWork(int dead) {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 6, 0.26);
+          Node limper = stage.cluster.node(1);
+          costEachShard(limper, 0.6);
+          stage.time.runFor(14_000);
+          costEachShard(limper, 0.26);
+          stage.time.runFor(2000);
+          assertThat(leading(limper)).as("after a relapse").isEqualTo(1);
+
+          stage.cluster.node(dead).crash();
+          stage.time.runFor(10_000);
+
+          assertThat(leading(limper)).isEqualTo(3);
+          assertNothingMoves(stage, 3000);
         });
   }
 

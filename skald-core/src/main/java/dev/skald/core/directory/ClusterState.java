@@ -140,6 +140,13 @@ record ClusterState(
     return !live.contains(node) || lost(shard, node);
   }
 
+  /** Whether {@code node} is silent, and has left the shard to nodes that all rest. */
+  boolean strands(ShardSpec shard, int node) {
+    return !live.contains(node)
+        && !nodes.get(node).relief().resting()
+        && shard.nodes().stream().allMatch(n -> n == node || nodes.get(n).relief().resting());
+  }
+
   /** Some of the shard's nodes, in the order in which to replace them. */
   List<Integer> missingFirst(ShardSpec shard, List<Integer> some) {
     List<Integer> sorted = new ArrayList<>(some);

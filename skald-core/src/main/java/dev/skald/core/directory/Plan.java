@@ -200,7 +200,8 @@ final class Plan {
 
   private boolean unwanted(ShardSpec shard, int node) {
     return switch (state.nodes().get(node).state()) {
-      case JOINING, ACTIVE -> !rebuildsHeld && state.lost(shard, node);
+      case JOINING, ACTIVE ->
+          !rebuildsHeld && (state.lost(shard, node) || state.strands(shard, node));
       case DRAINING, LEAVING, REMOVED, ABSENT -> true;
     };
   }

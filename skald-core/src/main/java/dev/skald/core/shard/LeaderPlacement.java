@@ -162,8 +162,9 @@ final class LeaderPlacement {
     if (isFurther(leader, env.node()) && !own.load().congested()) {
       return Reason.RANK;
     }
-    if (env.claims().unreliable(loop.millis())) {
-      return outranks && offer.need() == Offer.Need.CONGESTED ? Reason.RANK : null;
+    boolean unreliable = env.claims().unreliable(loop.millis());
+    if (unreliable && offer.need() != Offer.Need.CONGESTED) {
+      return null;
     }
     // When neither has room, the work is best shared as it was planned. 0.5.0 does not say.
     if (!own.load().hasRoom() && offer.need() == Offer.Need.NONE && offersAreKnown()) {
@@ -178,7 +179,7 @@ final class LeaderPlacement {
     if (offer.evenedBy(own, standingIn(), spec.end() - spec.id())) {
       return Reason.EVENNESS;
     }
-    return offer.relievedBy(own) ? Reason.RELIEF : null;
+    return !unreliable && offer.relievedBy(own) ? Reason.RELIEF : null;
   }
 
   /** Whether others lead a shard that prefers this node, which should then have that first. */

@@ -184,6 +184,30 @@ class SpeedsTest {
   }
 
   @Test
+  void aGuestThatFallsSilentIsReplacedAtOnce() {
+    Hosts hosts = new Hosts(12, 0.4);
+    PaperCluster cluster = hosts.cluster;
+    List<Integer> trio = hosts.slowATrio(0.2);
+    hosts.run(10);
+    int guest = cluster.topology.shards().get(1).nodes().getFirst();
+    assertThat(trio).doesNotContain(guest);
+    int copies = cluster.copies;
+
+    cluster.silent.add(guest);
+    hosts.run(2);
+
+    assertThat(cluster.topology.shards().get(1).nodes().getFirst())
+        .isNotEqualTo(guest)
+        .isNotIn(trio);
+    assertThat(cluster.copies).as("its own shards wait for it").isEqualTo(copies + 1);
+    assertThat(cluster.mostCrowded).isZero();
+
+    cluster.silent.clear();
+    hosts.run(30);
+    assertThat(cluster.copies).isEqualTo(copies + 1);
+  }
+
+  @Test
   void aRestEndsThoughTheDirectoryKeepsChangingItsLeader() {
     Hosts hosts = new Hosts(12, 0.4);
     hosts.slowATrio(0.2);
