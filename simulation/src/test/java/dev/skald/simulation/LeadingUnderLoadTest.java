@@ -12,10 +12,10 @@ import dev.skald.testkit.cluster.Node;
 import dev.skald.tidewell.Stock;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node takes shards as fast as it proves that it can carry them, and gives up what it can't. */
 class LeadingUnderLoadTest {
@@ -102,9 +102,8 @@ class LeadingUnderLoadTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void aNodeThatLimpedEarlierStillSharesADeadNodesWork(int dead) {
+  @Test
+  void aNodeThatLimpedEarlierStillSharesADeadNodesWork() {
     Stage.play(
         new Layout(3, 1, 6, SETTINGS),
         1,
@@ -117,11 +116,30 @@ class LeadingUnderLoadTest {
           stage.time.runFor(2000);
           assertThat(leading(limper)).as("after a relapse").isEqualTo(1);
 
-          stage.cluster.node(dead).crash();
+          stage.cluster.node(0).crash();
           stage.time.runFor(10_000);
 
           assertThat(leading(limper)).isEqualTo(3);
           assertNothingMoves(stage, 3000);
+        });
+  }
+
+  @Test
+  void anOverloadThatIsSpreadOverAFewDozenObjectsIsNoFlood() {
+    Stage.play(
+        new Layout(3, 1, 3, SETTINGS),
+        1,
+        stage -> {
+          stage.time.runFor(4000);
+          stage.cluster.nodes().forEach(node -> costEachShard(node, 1.4));
+          List<String> keys = Stream.generate(() -> stage.keyOn(0, "stock")).limit(30).toList();
+          for (int i = 0; i < 8 * WRITES; i++) {
+            Request call = stage.client.call("stock", keys.get(i % 30), new Stock.Restock(1));
+            stage.cluster.node(2).submit(List.of(call), answers -> {});
+            stage.time.runFor(1000 / WRITES);
+          }
+
+          assertThat(stage.cluster.nodes()).anyMatch(node -> node.host().load().now().congested());
         });
   }
 

@@ -18,6 +18,9 @@ final class Admission {
   private static final int MAX_HEAVY_OBJECTS = 64;
   private static final int SMALL_BATCH = 8;
 
+  /** On a slow loop, any object may fill a tick. So more than this many are plain overload. */
+  private static final int MOST_FLOODED_OBJECTS = 4;
+
   /** A queue may hold this much whatever the node's other queues hold. */
   private static final int ASSURED_BYTES = 32 << 10;
 
@@ -130,9 +133,10 @@ final class Admission {
 
   /** Without a flood of calls to one object, which is set apart and would swamp any loop. */
   long liveDelayMillis(long now) {
+    boolean flooded = !heavy.isEmpty() && heavy.size() <= MOST_FLOODED_OBJECTS;
     long longest = 0;
     for (RequestQueue queue : all) {
-      if (heavy.isEmpty() || !queue.equals(heavyCalls)) {
+      if (!flooded || !queue.equals(heavyCalls)) {
         longest = Math.max(longest, queue.delayMillis(now));
       }
     }
