@@ -88,3 +88,11 @@ Its bank declines without looking at the key, so any doubt that is wrongly clear
 
 - **A reader that hung cost the former leader a thread for each call.** Ten calls of one object hung ten times there, where a leader hangs once and quarantines the object. A node halts at 256 such threads. The former leader now stops reading at the first hang, and its successor repeats the rest.
 - **Random faults never used a call's number twice,** so those seeds passed with the comparison of marks taken out. A test now delivers another call's decline, and that bug is planted.
+
+## An independent tester's mixes
+
+**A host that had limped took no part in a later death.** For ten minutes after a relapse it claimed only its own shards, so the other survivor led four of six and stayed congested. It now also shares an absent node's work, if the leader is congested.
+One slow spell of some ten seconds is enough for a relapse. Three hosts then led four, one and four shards long after it, which we left as it is. [Other mixes](slow-trios.md#an-independent-testers-mixes) needed the directory.
+
+Three real nodes of one core passed every audit in three mixes: a host that limps and then dies as reminders fire, a brown-out with a restart and two slow hosts, and an empty disk, an old disk, a death and a pause in 80 s.
+They shared their cores with simulations, and missed every limit of time, so those runs say nothing of speed.

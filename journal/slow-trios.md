@@ -75,3 +75,18 @@ and the rate was 13,500 to 14,600 again. The trio had its shards back at 136 s, 
 - A host that is up to a third slower keeps its whole share, so flat out it still sets the pace. That needs the capacities of the first option, and shards cut finely in advance.
 - The parts never merge. A trio that has been spread keeps 24 shards.
 - Flat out, each trial of a trio that is still slow will cut the rate for a few seconds. That was measured only on `PaperCluster`, where an hour still averaged over 88%.
+
+## An independent tester's mixes
+
+Nine to fifteen simulated hosts took 100 writes a second each, at 25 to 60% of a loop, and a first rest lasted 30 s. Each mix ran with one seed. Every write counted once, and no shard was seen without a leader in two seconds running.
+
+| mix | what happened |
+| --- | --- |
+| A guest dies | **Its shard stayed with a resting host,** since a shard with a silent member did not move before `rebuildAfter`. The backlog then caused three splits on the guest's return. Such a guest is now replaced after 4 s. So a guest's restart costs a copy, unless it is quicker than that. |
+| Five slow hosts of fifteen, with five copies and 40 objects a shard | **Nobody rested.** A tick held two or three turns, so each object in turn was taken for a flood, and the queueing read 0 on loops that were 100% busy. More than four such objects now count as load, and the five rest after 5 s. |
+| Two relapses on trial | Each cost about 3 s and no copy. One guest had given up its own shard meanwhile, and led nothing afterwards, as a node that has relapsed does for ten minutes. |
+| A guest is drained, or returns with an empty disk | Nothing needless was copied or split. |
+| Three home hosts, of which one is slow | Two of its shards got guests, and the third stayed with slow hosts away from home. The other two home hosts were full. |
+| A trio restarts in turn, and each is three times slower for 12 s | **All three rested, and three shards were split.** A rest outlasts its cause, so the next restart left one host to lead for all. The simulation does not excuse a node's first 20,000 turns, so real nodes need a longer cold spell. Not mended. |
+| Handlers take over 10 ms on the slow trio | Nobody rested, probably since slow code is left out of the load. Not mended. |
+| One of two or three routers stands still for two thirds of the time | It alone shed, all of its hosts within 3 s. Flat out, two even routers shed nothing. |

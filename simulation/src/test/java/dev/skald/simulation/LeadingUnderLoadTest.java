@@ -12,7 +12,7 @@ import dev.skald.testkit.cluster.Node;
 import dev.skald.tidewell.Stock;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,14 +132,15 @@ class LeadingUnderLoadTest {
         stage -> {
           stage.time.runFor(4000);
           stage.cluster.nodes().forEach(node -> costEachShard(node, 1.4));
-          List<String> keys = Stream.generate(() -> stage.keyOn(0, "stock")).limit(30).toList();
-          for (int i = 0; i < 8 * WRITES; i++) {
-            Request call = stage.client.call("stock", keys.get(i % 30), new Stock.Restock(1));
-            stage.cluster.node(2).submit(List.of(call), answers -> {});
-            stage.time.runFor(1000 / WRITES);
+          RandomGenerator random = stage.cluster.newRandom();
+          for (int i = 0; i < 3 * 8 * WRITES; i++) {
+            Request call =
+                stage.client.call("stock", "s" + random.nextInt(90), new Stock.Restock(1));
+            stage.cluster.node(i % 3).submit(List.of(call), answers -> {});
+            stage.time.runFor(1000 / WRITES / 3);
           }
 
-          assertThat(stage.cluster.nodes()).anyMatch(node -> node.host().load().now().congested());
+          assertThat(stage.cluster.nodes()).allMatch(node -> node.host().load().now().congested());
         });
   }
 

@@ -131,7 +131,7 @@ final class Admission {
     return all.stream().mapToLong(queue -> queue.delayMillis(now)).max().orElseThrow();
   }
 
-  /** Without a flood of calls to one object, which is set apart and would swamp any loop. */
+  /** Without a flood of calls to a few objects, which is set apart and would swamp any loop. */
   long liveDelayMillis(long now) {
     boolean flooded = !heavy.isEmpty() && heavy.size() <= MOST_FLOODED_OBJECTS;
     long longest = 0;
