@@ -77,10 +77,49 @@ It led a shard 12 s after its start. With both mended, the p99 of a join on node
 A pass's floor is now what is left over the time that is left, and an idle node goes up to four times as fast. That helps only if the pass has a quiet spell.
 We did not let it probe for the highest rate, since that would add waits on a half-loaded node for no gain. Its half of a period can't be stretched: a snapshot from a peer that has not erased yet uses all the rest of `eraseWithin`.
 
+## What an independent tester found
+
+| question | answer |
+| --- | --- |
+| Are sagas with short deadlines held behind day-long ones? | Yes. A line was judged by its first call, and none of 500 such calls had gone when they could have. |
+| Do undos never yield? | A cancelled saga's call that was in doubt did, and its undos waited for that. |
+| Does the archive lose at most 3 s? | No. A new leader's first read waited behind its node's other copies. With 96 MB of those booked, the archive was 6 s behind. Its first 16 MB now never wait. |
+| Does everything end at the floor? | 150 seeds passed with every pace held at its floor. Their shards are small. |
+| Does erasure meet `eraseWithin`? | By reading, yes: congestion only takes away its lead. |
+
+Calls that can't wait now pass a line that yields. Ordering lines by deadline would change stored keys, and moving patient calls aside would rewrite each row.
+So the line is searched instead, 16 rows for each call that it makes, and again after a minute. A call that joins it goes itself, where it used to earn the oldest a turn.
+
+`CatchUpTest`'s case of pacing now congests its leader, as the new rule requires, and asserts what it did. The two cases that left `CutFilesTest` tested only the removed rest. No test shows that an upload's bytes count fourfold.
+
+### A join, again
+
+This is one run of `skald bench copy --cpus 4:5:6:7 --customers 300000 --rate 1300`, on a machine so crowded that only the order of sizes counts. The newcomer was given nothing until it was warm.
+
+| while | p99 of each 6 s, ms |
+| --- | --- |
+| Nothing happens | 322 |
+| The newcomer trains | 212 to 299 |
+| Three shards split, and the backlog of that drains | 16,056, falling to 3,473 over 36 s |
+| Replicas move | 303 to 1,409 |
+
+So the splits are the cause. Within a second of the first two, the median of *all* checkouts was 1.7 s, which a pause of two shards in nine can't explain.
+The JVM's log showed that each node discards compiled code, `Shard.receive` and `Worker.dispatch` among it, since the training had never split a shard. It now does.
+
+| after two splits, on each of three nodes | before | with a split in the training |
+| --- | --- | --- |
+| Deoptimisations in about 20 s | 97, 90, 46 | 46, 66, 29 |
+| Compiling in the next 10 s, s | 3.0, 3.2, 2.1 | 2.2, 2.4, 2.0 |
+
+Those are single runs too, and their waits were spoilt by other work. Deoptimisation has been [blamed wrongly](dealing-connections.md) before, so it may be only a part.
+
+A move held all of its shard's calls until the slowest answer came. It now passes answers on, as a hand-over does, to every member of the next group. With answers of 4 s, under 3 calls wait where about 20 did.
+Our first version left them all in doubt when the newcomer was elected: a learner turned the first frame away, and then led before the second came.
+
 ## What is left
 
 - The first table has not been measured again on nodes of two or four cores. On nodes of one core that shared theirs with the driver, a rebuild's p99 was 463 ms at 1,800 checkouts a second, and 201 ms at 1,500.
 - By the costs above, 2 million reminders on two survivors with one loop each still need about 35 s.
-- A join begins with splits. Each pauses its shard, empties its cache and discards compiled code, which took the p99 to 3 s on nodes of one core.
-- Moves end while the newcomer still warms up, so the leavers' shards gather on other nodes. One led five of eight. The directory could wait until a newcomer is warm.
+- A join still misses its 250 ms, and has not been measured since the training splits a shard. A split holds its shard's calls, spills its sagas and empties its cache. A join could move whole shards first, and split one at a time.
+- A call that waits 5 s for its service's ceiling becomes old, and then waits behind the whole backlog.
 - A host that is congested for other reasons copies at the floor, even if the copy would relieve it.
