@@ -8,6 +8,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.request.Request;
+import dev.skald.core.shard.ShardStatus;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.testkit.cluster.Node;
@@ -147,6 +148,7 @@ class ColdReadsTest {
     Shop shop = new Shop(3, 1, 500, 1);
     shop.ask(deposit("cold", "first"));
     emptyCaches(shop);
+    List<Integer> terms = terms(shop);
     shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(600_000_000));
     Shop.Stream checkouts = shop.checkouts(() -> "sku", () -> "cold", 0).rate(50);
     Shop.Period stuck = shop.run(1);
@@ -159,6 +161,12 @@ class ColdReadsTest {
     assertThat(checkouts.share(stuck, Shop.Visit::finished)).isPositive();
     assertThat(checkouts.share(later, Shop.Visit::finished)).isOne();
     assertThat(checkouts.p99(later)).isLessThan(100);
+    // A queue that waited on would congest its leader, and a hand-over would then empty it.
+    assertThat(terms(shop)).isEqualTo(terms);
+  }
+
+  private static List<Integer> terms(Shop shop) {
+    return shop.cluster.leaders().values().stream().map(ShardStatus::term).toList();
   }
 
   /** A checkpoint leaves objects in the leader's cache, but a restart does not. */
