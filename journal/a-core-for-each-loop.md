@@ -69,3 +69,20 @@ Stores keep their priority. A thread without privileges can't raise it again, an
 
 Three nodes of one cluster had different flags. The JVM's usual inlining gave 217 µs against 220, for twice the compiler's time, and no unrolling of loops gave 235. That run was overloaded.
 A profile of a node with two loops showed no contention for memory that one loop lacked.
+
+## Where it stands
+
+The builds took turns on one quiet machine, and each run was audited. A star marks a run whose cores waited for their host for 8 s or more in all.
+
+| | 0.5.0 | 44907456 | target |
+| --- | --- | --- | --- |
+| The highest rate over HTTP/1.1, at a p99 of 100 ms | 41,602* | 51,664 and 47,376* | 55,000 |
+| Its p50 and p99 in ms, and CPU-µs | 43; 95; 221 | 33; 65; 204 and 36; 72; 227 | |
+| With the Java client and HTTP/2, in steps of 6 s | 40,000*. At 50,000 the p99 was 111 ms | 66,000 | 80,000 |
+| At 500 a second: CPU-ms, p50 and p99 | Not run | 5.1; 7.6; 16 | 2.5; 5; 12 |
+
+**All three targets are missed.** With the Java client, 74,000 a second had a p99 of 130 ms and 80,000 of 253, and all finished. But 70,000 had 557, and we don't know what disturbed that step.
+
+- Five minutes at 51,664 a second gave no figure: the run had not printed its report when we stopped it, after 430 s. No rate here has been held for longer than 8 s.
+- A surge from 10,000 to 30,000 a second had a p99 of 313 ms, against a limit of 150. An [earlier build](light-load.md#founding-with-one-shard) had 195 on another machine. We did not run them side by side.
+- A new cluster that got 25,000 a second at once finished all of its first 30 s, with a p99 of 133 ms.

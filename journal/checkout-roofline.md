@@ -61,3 +61,28 @@ Only the compiler could lift all rows at once, so we tried its limits again, on 
 On the quiet machine the last saved shard loops 2 to 5%. That does not repay what [a cold node](cold-nodes.md) would lose.
 
 The log's writer spends about a sixth of its time writing the file's inode, on a file system without a journal. That is under 1% of a checkout at these rates, and we left it.
+
+## With a core for each loop
+
+[Dividing the cores](a-core-for-each-loop.md) removed most of the waiting, so nodes now meet the p99 with 10.3 to 11 of their 12 cores in use. Threads were timed on a quiet machine at 54,500 a second over HTTP/1.1.
+The shard loops' time is divided by a profile of a smaller cluster, and the floors are the estimates above.
+
+| CPU-µs, on all three nodes | measured | floor |
+| --- | --- | --- |
+| Turns, with their JSON, rows and journals | 57 | 37 |
+| Sealing, compressing and following batches | 27 | 12 |
+| Peers, TLS, rounds and ticks | 31 | 10 |
+| The call to the provider, mostly one send | 24 | 24 |
+| The client's request and its answer, on the client loop | 37 | 27 |
+| Stores | 15 | 8 |
+| The log's writer | 9 | 5 |
+| The compiler, the collector and the rest | 7 | 2 |
+| **All** | **207** | **125** |
+| With the Java client and HTTP/2, at 80,000 a second | 136 | 80 |
+
+Eleven cores allow 53,000 a second at 207 µs, and 81,000 at 136. The floors would allow 88,000 and 137,000, so both paths are within twice their limits.
+
+**CPU now stands in the way, and over HTTP/1.1 so does a cliff.** At 51,664 a second the p99 was 65 ms, and at 53,951 it was 1.5 s. Once waits pass about 45 ms that driver runs out of connections and polls, which adds to the load.
+A checkout's cost is no lower than before: the profile is still flat, and its two sends are the kernel's. Collections pause a node for 9 to 10 ms, a little less than once a second.
+
+We did not try one mark for each pair of shards in place of each step's release, or a parcel that goes straight to its shard's loop.
