@@ -115,6 +115,9 @@ final class FollowerProgress {
   /** How many more bytes it is owed from the disk before the next tick, whatever the pace. */
   private long readable;
 
+  /** Whether the pace has yet to allow for its last piece. What it is owed is sent meanwhile. */
+  private boolean awaitsPace;
+
   /** Whether the log has not grown for a tick, so that old entries may fill the window. */
   private boolean idle;
 
@@ -285,7 +288,8 @@ final class FollowerProgress {
 
   /** Takes how many bytes the leader has proposed since the last tick. */
   void tick(long proposed) {
-    readable = CATCH_UP_FACTOR * proposed;
+    // A busy loop may take over a tick to get a read's result.
+    readable = (state == State.READING ? Math.max(0, readable) : 0) + CATCH_UP_FACTOR * proposed;
     idle = proposed == 0;
     if (state == State.BACKING_OFF) {
       state = state.become(State.REPLICATING);
@@ -349,7 +353,7 @@ final class FollowerProgress {
     while (next <= last && inflights.hasRoom() && takesEntries()) {
       if (cache.holds(next)) {
         append(encoder.fromCache(next, last, inflights.lastRound()));
-      } else if ((readable > 0 || idle || inflights.hasNoAppends())
+      } else if ((readable > 0 || (!awaitsPace && (idle || inflights.hasNoAppends())))
           && contact.heardWithin(Timing.LEADER_TIMEOUT)) {
         read(next);
       } else {
@@ -360,16 +364,30 @@ final class FollowerProgress {
 
   private void read(long from) {
     state = state.become(State.READING);
-    if (readable > 0) {
-      int bytes = (int) Math.min(readable, AppendEncoder.MAX_BYTES);
-      context.read(from, bytes, entries -> sendRead(from, entries));
-    } else {
-      context.read(
-          from,
-          idle ? AppendEncoder.MAX_BYTES : PIECE_BYTES,
-          entries ->
-              context.whenPaced(ENTRY_WEIGHT * sizeOf(entries), () -> sendRead(from, entries)));
-    }
+    boolean owed = readable > 0;
+    long bytes = owed ? readable : idle ? AppendEncoder.MAX_BYTES : PIECE_BYTES;
+    context.read(
+        from,
+        (int) Math.min(bytes, AppendEncoder.MAX_BYTES),
+        entries -> {
+          if (owed) {
+            readable -= sizeOf(entries);
+          } else {
+            bookPiece(entries);
+          }
+          sendRead(from, entries);
+        });
+  }
+
+  /** The piece goes at once, and the next one waits. If this did, nothing could pass it. */
+  private void bookPiece(List<Log.Entry> entries) {
+    awaitsPace = true;
+    context.whenPaced(
+        ENTRY_WEIGHT * sizeOf(entries),
+        () -> {
+          awaitsPace = false;
+          sendEntries();
+        });
   }
 
   private static int sizeOf(List<Log.Entry> entries) {
@@ -388,7 +406,6 @@ final class FollowerProgress {
       return;
     }
     state = state.become(State.REPLICATING);
-    readable -= sizeOf(entries);
     long last = lastToSend();
     if (from == next && from <= last) {
       append(encoder.fromDisk(entries, last));

@@ -57,6 +57,22 @@ class CatchUpTest {
     assertThat(group.run(2).log.lastIndex()).isGreaterThan(190);
   }
 
+  @Test
+  void evenWhileOtherCopiesUseUpItsPace() {
+    congest(0);
+    group.isolate(2);
+    group.commit(200, 100_000);
+    group.run(0).load.copying.book(100 << 20, group.micros() / 1000);
+    group.heal();
+
+    for (int i = 0; i < 250; i++) {
+      group.commit(1, 100_000);
+      group.pass(10);
+    }
+
+    assertThat(group.run(2).log.lastIndex()).isGreaterThan(440);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 0, 500", "0, 1500, 2500", "2, 1500, 2500"})
   void aSnapshotSlowsToTheFloorIfEitherEndIsCongested(int node, long leastMillis, long mostMillis) {
