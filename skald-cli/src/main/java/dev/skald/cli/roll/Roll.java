@@ -21,7 +21,8 @@ import java.util.stream.Collectors;
 
 /**
  * Restarts nodes in waves that a {@link WavePlanner} chooses. The first is one node, and each may
- * be twice as large as the last could be. A wave begins once the last is back and leads its shards.
+ * be twice as large as the last could be. A wave begins once the last is steady, and has had time
+ * to take its shards back.
  */
 final class Roll {
   private static final long POLL_MILLIS = 500;
@@ -31,6 +32,9 @@ final class Roll {
 
   /** How long the nodes that came back last get to compile what they have begun to run. */
   private static final long WARM_UP_MILLIS = 2000;
+
+  /** A steady node without room may leave its shards to others for good, which is no danger. */
+  private static final long LEADING_MILLIS = 60_000;
 
   /** A node is left out only once it has not answered for this long. */
   private static final long DOWN_MILLIS = 10_000;
@@ -132,6 +136,8 @@ final class Roll {
     long began = site.millis();
     restartWave(restarter);
     await(wave.size(), () -> notBack(site.survey(wave), began));
+    long giveUpAt = site.millis() + Math.min(LEADING_MILLIS, timeout.toMillis() / 2);
+    await(wave.size(), () -> notLeading(site.survey(wave), began, giveUpAt));
     progress.finish(wave);
     site.sleep(waiting.isEmpty() ? 0 : WARM_UP_MILLIS);
   }
@@ -194,10 +200,23 @@ final class Roll {
       Survey.Node node = survey.node(name);
       if (node.uptimeMillis() >= site.millis() - began) {
         return Optional.of(name + " has not started again");
-      } else if (node.condition() != Condition.LEADING) {
+      } else if (!survey.steady(name)) {
         return Optional.of(survey.describe(name));
       }
     }
+    return Optional.empty();
+  }
+
+  private Optional<String> notLeading(Survey survey, long began, long giveUpAt) {
+    Optional<String> trouble = notBack(survey, began);
+    List<String> following =
+        wave.stream().filter(node -> survey.node(node).condition() != Condition.LEADING).toList();
+    if (trouble.isPresent() || following.isEmpty()) {
+      return trouble;
+    } else if (site.millis() < giveUpAt) {
+      return Optional.of(survey.describe(following.getFirst()));
+    }
+    say.accept("Going on, though other nodes still lead shards of " + names(following) + ".");
     return Optional.empty();
   }
 

@@ -174,6 +174,34 @@ class RollTest {
     assertThat(model.sizes()).containsExactly(1, 2, 4);
   }
 
+  @Test
+  void aWaveWaitsForTheLastToLeadItsShards() throws Exception {
+    model.layOut(3, "trios");
+    model.followsMillis = 50_000;
+
+    assertThat(roll(fresh(), 1)).isEmpty();
+    assertThat(model.now).isGreaterThan(3 * (RESTART_MILLIS + model.followsMillis));
+  }
+
+  @Test
+  void nodesThatHaveNoRoomToLeadDoNotStopIt() throws Exception {
+    model.layOut(3, "trios");
+    model.followsMillis = Long.MAX_VALUE;
+
+    assertThat(roll(fresh(), 1)).isEmpty();
+    assertThat(model.restarted()).hasSize(3);
+  }
+
+  @Test
+  void aNodeThatDiesBeforeItLeadsStopsIt() {
+    model.layOut(3, "trios");
+    model.followsMillis = Long.MAX_VALUE;
+    model.lifeMillis = 20_000;
+
+    assertThatThrownBy(() -> roll(fresh(), 1)).hasMessageContaining("n0 has not started again");
+    assertThat(model.restarted()).hasSize(1);
+  }
+
   private RollProgress fresh() {
     return RollProgress.fresh(dir, "restart", 0);
   }
@@ -201,6 +229,9 @@ class RollTest {
 
     /** How long a restarted node lasts. */
     long lifeMillis = Integer.MAX_VALUE;
+
+    /** How long a restarted node is steady before it leads. */
+    long followsMillis;
 
     long now;
     long cutUntil;
@@ -272,10 +303,11 @@ class RollTest {
       Map<String, Survey.Node> seen = new LinkedHashMap<>();
       for (String node : asked) {
         long uptime = now - backAt.getOrDefault(node, -1_000_000L);
+        Condition whenUp = uptime < followsMillis ? Condition.STEADY : Condition.LEADING;
         seen.put(
             node,
             new Survey.Node(
-                up(node) ? Condition.LEADING : Condition.DOWN,
+                up(node) ? whenUp : Condition.DOWN,
                 up(node) ? uptime : Long.MAX_VALUE,
                 zones.getOrDefault(node, "")));
       }
