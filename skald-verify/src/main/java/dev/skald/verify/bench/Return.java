@@ -56,6 +56,7 @@ public final class Return extends Scenario {
     mark(trial, "a node dies");
     boolean even = Pause.until(RECOVERY_SECONDS, () -> survivorsAreEven(trial, shards));
     double took = even ? trial.engine().now() / 1e6 - died : Double.POSITIVE_INFINITY;
+    say(trial, even ? "the survivors are even" : "the survivors are still uneven");
     Span after = new Span(died + RECOVERY_SECONDS, trial.awaitSecond(died + RECOVERY_SECONDS + 5));
     afterAudit(
         card -> {
@@ -82,24 +83,34 @@ public final class Return extends Scenario {
     takeRefusals(trial);
     trial.cluster().node(VICTIM).start();
     mark(trial, "it is started");
+    boolean steady = Pause.until(PATIENCE_SECONDS, () -> isSteady(trial));
+    double steadyAfter = steady ? trial.nextSecond() - started : Double.POSITIVE_INFINITY;
+    mark(trial, steady ? "it is steady" : "it is still not steady");
     boolean back =
         Pause.until(
-            PATIENCE_SECONDS,
+            started + PATIENCE_SECONDS - trial.nextSecond(),
             () ->
                 leadsOf(trial, IntStream.of(VICTIM)).sum() > 0
                     && Insight.leadsItsShards(trial, VICTIM));
     double took = back ? trial.nextSecond() - started : Double.POSITIVE_INFINITY;
-    mark(trial, "it leads its shards");
+    mark(trial, back ? "it leads its shards" : "it still does not lead all its shards");
     Span span = new Span(started, trial.hold(RECOVERY_SECONDS).to());
-    double refusals = takeRefusals(trial);
+    long refusals = takeRefusals(trial);
+    // The scorecard must wait for the audit, which is long after a bad run.
+    say(trial, refusals + " refusals since its start");
     afterAudit(
         card -> {
           card.heading("It returns");
+          card.atMost("it was steady after", steadyAfter, "s", PATIENCE_SECONDS);
           card.atMost("it led its shards after", took, "s", PATIENCE_SECONDS);
-          card.atMost("refusals", refusals, "", 0);
+          card.atMost("refusals", (double) refusals, "", 0);
           card.atMost("p99", checkouts(trial).waitMillis(span, 99), "ms", RETURN_P99_MILLIS);
           LoadShare.noteWindows(card, checkouts(trial), span);
         });
+  }
+
+  private static boolean isSteady(Trial trial) {
+    return trial.cluster().admin().healthy(VICTIM);
   }
 
   private static long takeRefusals(Trial trial) {
@@ -113,6 +124,7 @@ public final class Return extends Scenario {
     trial.cluster().nodes().forEach(Child::start);
     mark(trial, "all restart");
     Span span = new Span(started, trial.awaitSecond(started + 2 * RESTART_SECONDS));
+    say(trial, takeRefusals(trial) + " refusals since the restart");
     trial.mend();
     afterAudit(
         card -> {
