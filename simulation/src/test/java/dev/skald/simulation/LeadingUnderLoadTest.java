@@ -65,6 +65,67 @@ class LeadingUnderLoadTest {
   }
 
   @Test
+  void whereNoneHasRoomItStillTakesThemSecondsApart() {
+    Stage.play(
+        new Layout(3, 1, 9, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 9, 0.3);
+          Node node = stage.cluster.node(1);
+          node.crash();
+          stage.time.runFor(2000);
+          node.start();
+          costEachShard(node, 0.9);
+          stage.await(() -> leading(node) > 0);
+
+          assertThat(stage.time.runUntil(() -> leading(node) > 1, 2500)).isFalse();
+          assertThat(stage.time.runUntil(() -> leading(node) > 1, 8000)).isTrue();
+          assertThat(stage.time.runUntil(() -> leading(node) > 2, 2500)).isFalse();
+        });
+  }
+
+  @Test
+  void aCongestedNodeTakesNothingFromPeersThatAreOnlyBusy() {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 6, 0.3);
+          Node node = stage.cluster.node(1);
+          node.crash();
+          stage.time.runFor(2000);
+          node.start();
+          costEachShard(node, 1.05);
+          stage.await(() -> leading(node) > 0);
+          assertThat(stage.time.runUntil(() -> leading(node) > 1, 12_000)).isFalse();
+
+          costEachShard(node, 0.3);
+          assertThat(stage.time.runUntil(() -> leading(node) == 2, 10_000)).isTrue();
+        });
+  }
+
+  @Test
+  void aNodeThatWasOnlyColdGetsItsShardsBackWithinAMinute() {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 6, 0.2);
+          Node node = stage.cluster.node(1);
+          node.crash();
+          stage.time.runFor(2000);
+          node.start();
+          costEachShard(node, 1.3);
+          stage.await(() -> leading(node) > 0);
+          stage.time.runFor(15_000);
+          assertThat(leading(node)).isZero();
+
+          costEachShard(node, 0.2);
+          assertThat(stage.time.runUntil(() -> leading(node) == 2, 45_000)).isTrue();
+        });
+  }
+
+  @Test
   void aNodeThatReturnsToCongestedPeersTakesOnlyItsOwnShards() {
     Stage.play(
         new Layout(3, 1, 6, SETTINGS),

@@ -25,8 +25,14 @@ public final class ClaimPacer {
   /** Setbacks are forgotten once it has had none for this long. */
   private static final long MEMORY_MILLIS = 600_000;
 
+  /** So soon after its start, a setback may be due to cold code, which passes. */
+  private static final long YOUTH_MILLIS = 120_000;
+
+  private static final long MEMORY_OF_YOUTH_MILLIS = 30_000;
+
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
+  private long startedAt = Long.MAX_VALUE;
   private long provingSince = LONG_AGO;
   private long setbackAt = LONG_AGO;
   private int setbacks;
@@ -70,6 +76,7 @@ public final class ClaimPacer {
 
   /** Call it at each tick. Being found slow is one setback, for as long as that lasts. */
   public synchronized void setSlow(boolean slowNow, long now) {
+    startedAt = Math.min(startedAt, now);
     if (slowNow && !slow) {
       setbackUnlessWithin(
           FIRST_REST_MILLIS, now); // It may have given up a shard for the same cause.
@@ -84,6 +91,7 @@ public final class ClaimPacer {
 
   /** Whether it keeps having setbacks, so that its shards are better off where they are. */
   public synchronized boolean unreliable(long now) {
-    return setbacks > 1 && now - setbackAt < MEMORY_MILLIS;
+    long memory = setbackAt - YOUTH_MILLIS < startedAt ? MEMORY_OF_YOUTH_MILLIS : MEMORY_MILLIS;
+    return setbacks > 1 && now - setbackAt < memory;
   }
 }

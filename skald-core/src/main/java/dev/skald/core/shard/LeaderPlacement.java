@@ -170,6 +170,10 @@ final class LeaderPlacement {
     if (!own.load().hasRoom() && offer.need() == Offer.Need.NONE && offersAreKnown()) {
       return null;
     }
+    // Cold code congests a node with one shard, and leaders that are only busy do better than that.
+    if (env.load().now().congested() && offer.need() == Offer.Need.NO_ROOM) {
+      return null;
+    }
     if (outranks) {
       return Reason.RANK;
     }
