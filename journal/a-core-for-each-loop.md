@@ -84,5 +84,5 @@ The builds took turns on one quiet machine, and each run was audited. A star mar
 **All three targets are missed.** With the Java client, 74,000 a second had a p99 of 130 ms and 80,000 of 253, and all finished. But 70,000 had 557, and we don't know what disturbed that step.
 
 - Five minutes at 51,664 a second gave no figure: the run had not printed its report when we stopped it, after 430 s. No rate here has been held for longer than 8 s.
-- A surge from 10,000 to 30,000 a second had a p99 of 313 ms, against a limit of 150. An [earlier build](light-load.md#founding-with-one-shard) had 195 on another machine. We did not run them side by side.
+- A surge from 10,000 to 30,000 a second had a p99 of 313 ms, against a limit of 150. Published runs had 73 to 147, and an [earlier build](light-load.md#founding-with-one-shard) had 195 on another machine. We did not run them side by side.
 - A new cluster that got 25,000 a second at once finished all of its first 30 s, with a p99 of 133 ms.
