@@ -100,6 +100,21 @@ For the same reason `fetch(login).thenCompose(http)` stays in doubt after a fail
 
 A hand-over after the action's own client looks like one after a look-up, so a successor's refusal would leave that effect behind. That was so on 0.5.0, but the changelog sent people there. It now says to wait for the client in `attempt.blocking`.
 
+## A request that was never built
+
+The generated actions charged a purchase twice, and its saga ended as compensated. We suspected late answers, the addresses' windows or the pacer, which were all new. They had only moved the seed's dice.
+The undo gave its refund as a stage, and the login failed. It swallowed that, and went on to ask for a charge. Any request that has failed may be sent again, and a resend is compared with the saved request.
+But none had been built, so the charge passed as the action's one effect, and its success as the undo's.
+
+| option | verdict |
+| --- | --- |
+| Excuse it in the test, since only one request left. | The action had asked for two, and a second never leaves. |
+| List the call at once, as for any second effect. | A sound action that sends the same request again after any failure would be listed for one failed login. |
+| **Fail the attempt, as one that sent nothing.** | Chosen. The next attempt builds and saves the first request, and a second is then judged as usual. |
+
+The build before those changes failed 3 of the first 150 seeds, and the mended one fails none. The price is one retry's delay. An action with a spare way to log in must use it inside the stage. The form is new, so no released program has it.
+`CallOutcomesTest.noRequestTakesThePlaceOfOneThatWasNeverBuilt` holds the rule. Skald still can't see the first request of `fetch(login).thenCompose(http)` if the login fails, since the action never asked for it.
+
 ## Stored calls
 
 Nothing stored has changed. A call with one saved request goes on under its key. One with several effects is never run: it is listed with every key, and its bytes are kept,

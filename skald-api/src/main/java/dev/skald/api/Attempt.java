@@ -50,7 +50,8 @@ public interface Attempt {
   /**
    * Sends the action's effect once its request is ready, as when that needs an access token. This
    * declares that the action uses no client of its own. So if {@code request} fails, or can't be
-   * sent, the attempt leaves nothing in doubt. The request is the effect even if it is a GET.
+   * sent, the attempt leaves nothing in doubt. The request is the effect even if it is a GET. No
+   * other may take the place of one that was never built, so recover inside {@code request}.
    */
   <T> CompletionStage<T> http(CompletionStage<Http.Request> request, Reader<T> reader);
 

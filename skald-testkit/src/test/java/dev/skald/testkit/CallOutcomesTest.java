@@ -196,6 +196,26 @@ class CallOutcomesTest {
     assertThat(stalled().toString()).contains("undo of pay", "result");
   }
 
+  @ParameterizedTest
+  @CsvSource({"/charge-again,compensating", "/refund,compensated"})
+  void noRequestTakesThePlaceOfOneThatWasNeverBuilt(String second, String status) {
+    answers("/token", 503, 200);
+    bank.undo =
+        attempt -> {
+          CompletionStage<Http.Request> refund =
+              attempt
+                  .http(Http.get(BANK.resolve("/token")), CallOutcomesTest::outcome)
+                  .thenApply(token -> request(attempt, "/refund"));
+          CompletionStage<String> sent = attempt.http(refund, CallOutcomesTest::outcome);
+          return second.equals("/refund")
+              ? sent.exceptionallyCompose(failure -> post(attempt, second))
+              : sent.exceptionally(failure -> "").thenCompose(done -> post(attempt, second));
+        };
+
+    assertThat(sell(false)).isEqualTo(status);
+    assertThat(applied.values()).containsExactly("/charge", "/refund");
+  }
+
   @Test
   void aReaderMayAcceptAnAnswerThatSaysThereIsNothingToUndo() {
     answers("/refund", 404);

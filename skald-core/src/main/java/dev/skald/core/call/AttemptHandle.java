@@ -35,6 +35,9 @@ final class AttemptHandle implements Attempt {
   private static final String SKIPPED =
       "%s, since this attempt has skipped an effect that an earlier one began. Ask for it in every attempt: look up in one action, and hand over to one that always makes it";
 
+  private static final String NEVER_BUILT =
+      "An action has one effect, and its request was never built, so no other was sent in its place. Recover from a failed login inside the stage that attempt.http is given";
+
   private final CodeAttempt flight;
   private final Deliveries deliveries;
   private final Effect effect;
@@ -312,7 +315,8 @@ final class AttemptHandle implements Attempt {
 
   /**
    * Only a request that has failed may be asked for again, and {@link #send} compares the two. Any
-   * other second effect gets a failed stage, so that the action can still wait for its first.
+   * other second effect gets a failed stage, so that the action can still wait for its first. A
+   * request that was never built leaves nothing to compare, so only the next attempt may ask again.
    */
   private <T> CompletionStage<T> askForEffect(
       String summary, boolean isRequest, Supplier<CompletionStage<T>> begin) {
@@ -321,6 +325,8 @@ final class AttemptHandle implements Attempt {
       EffectState state = effect.state();
       if (state != EffectState.NONE && !(isRequest && state.mayBeSentAgain())) {
         return CompletableFuture.failedFuture(object(failure(repeats.secondEffect(summary))));
+      } else if (state != EffectState.NONE && repeats.trail().effects() == 0) {
+        return CompletableFuture.failedFuture(object(effect.retryFor(NEVER_BUILT)));
       }
       effect.asked();
     }
