@@ -64,3 +64,24 @@ A node with no rate paces nothing, which may explain the peak of 2.33. We did no
 
 A new server counted a silent node's last second of calls as permits that it might still use, and so for two more seconds. When the server's own node was cut off, a third of the limit was unused that long.
 An account now says how many had arrived, and those are forgotten when the lease lapses.
+
+## What an independent tester found
+
+**Declared limits held.** The new check `limit-holds-through-roll` moves the permit servers by hand-overs, pauses and kills while 0.5.0 is rolled to this build. At most 97 calls began in a second, of 100 allowed.
+`aNewServerOfPermitsWaitsOutItsPredecessorsSecond` still tests its promise. A server that inherits no accounts let 569 calls go where 300 may, and one that forgets their last second at once let 549 go.
+
+**A next leader ran ahead of the pace a second time.** New calls may overdraw the bucket by what chance brings together, 26 calls at 620 a second. A leader that resumed a recovery had that allowance afresh, and one seed of six peaked at 676 against 666. It now begins with the allowance spent.
+
+**A first rate can rest on one second, and this is still open.** Only calm seconds correct it, and a cold cluster at its limit has none.
+In simulation, at 300 calls a second on three nodes, clients were kept away for the first second and then came together. Power was cut 10 to 14 s later. Each figure is from one seed.
+
+| before the power cut | peak |
+| --- | --- |
+| Pauses of 400 ms in every second, and no rush | 1.86 |
+| The rush, and then calm | 2.06 |
+| The rush, and then the pauses | 3.81, and 3.44 with each shard's own pace |
+
+That can explain the peak of 2.33, though no log of that run proves it. Cold nodes after the cut did not (1.82), nor did hand-overs in the recovery (1.82).
+The rate may also be missing. With about fifteen JVMs on four cores, `small-shards-rush-provider` served a quarter of its load, no node learnt a rate, and three runs peaked at 3.1 to 7.9. With room it peaked at 1.9.
+The old pacer passed its one crowded run, in which the cluster kept up better. It may well do better there, since one slow partner spoils a second for one shard, and not for the whole node.
+A young rate could learn from every second, so that stalls and rushes cancel. We did not try that: a real outage in those seconds would leave the rate too low.

@@ -57,6 +57,11 @@ final class Ceiling {
     tokens = Math.min(tokens, burst()) + partOfACall;
   }
 
+  /** An earlier leader's new calls may have run ahead of the pace, so these may not do so again. */
+  void overdraw() {
+    tokens -= 2 * chance();
+  }
+
   /** Calls a second, of all kinds together. */
   double pace() {
     return PACE * perSecond;

@@ -251,7 +251,11 @@ public final class ServicePace {
 
   /** Takes on what is left of a recovery, all of which may be owed to clients. */
   void resume(long millis, boolean outage, long now) {
+    boolean known = recovering;
     recover(millis, outage, Math.min(millis, LONGEST_RETURN_MILLIS), now);
+    if (recovering && !known) {
+      ceiling.overdraw();
+    }
     firmUntil = outage ? Math.max(firmUntil, now + millis) : firmUntil;
   }
 

@@ -2,6 +2,7 @@ package dev.skald.core.pace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.testsupport.OpenBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,6 +127,32 @@ class PacerTest {
     }
 
     assertThat(pacer.pace()).isGreaterThan(3 * RATE);
+  }
+
+  @Test
+  void aFirstRateThatWasLearntFromARushIsCorrectedThoughNoSecondIsCalm() {
+    pacer = new Pacer(newPace(), Pacer.State.NONE, 0, 1, now);
+    run(2000, RATE * 13 / 10);
+    for (int second = 0; second < 25; second++) {
+      silence = 300;
+      run(100, RATE);
+      silence = 0;
+      run(900, RATE);
+    }
+    pacer = new Pacer(newPace(), pacer.state(now), 5000, 1, now);
+
+    OpenBug.expect(
+        "A first rate rests on one second, and only calm ones correct it",
+        () -> assertThat(pacer.pace()).isLessThan(2.0 * RATE),
+        () -> assertThat(pacer.pace()).isBetween(2.3 * RATE, 2.6 * RATE));
+  }
+
+  @Test
+  void aNextLeadersNewCallsDoNotRunAheadOfThePaceAgain() {
+    pacer = new Pacer(newPace(), new Pacer.State(RATE, 5000, true), 30, 1, now);
+
+    assertThat(pacer.hasRoomForNew(now)).isFalse();
+    assertThat(pacer.hasRoomForNew(now + 1)).isTrue();
   }
 
   @Test
