@@ -96,3 +96,30 @@ One slow spell of some ten seconds is enough for a relapse. Three hosts then led
 
 Three real nodes of one core passed every audit in three mixes: a host that limps and then dies as reminders fire, a brown-out with a restart and two slow hosts, and an empty disk, an old disk, a death and a pause in 80 s.
 They shared their cores with simulations, and missed every limit of time, so those runs say nothing of speed.
+
+## An independent tester's returns
+
+These are single runs of `skald bench return` at 6,500 checkouts a second, which was 70% of capacity, on nodes of two cores. The machine was crowded, and compilers shared the cores in the last three runs.
+
+| | caught up, s after its port opened | led its shards, s after its start | 429s | p99, ms |
+| --- | --- | --- | --- | --- |
+| As it was, twice | over 10; 28 | 47; 49 | 19,300; not kept | 2,310; not kept |
+| The log passes a piece that waits | 9 | 41 | 17,900 | 2,343 |
+| A congested node also claims only from a congested leader | not kept | 40 | 1,983 | 287 |
+
+**The node was not slow to claim. It was slow to catch up,** with its loops a quarter busy. A leader read a piece of its log and then waited for the node's pace, and meanwhile sent that follower nothing.
+So congested leaders sent little more than the floor, about 5 MB a second, in place of twice the log's growth. A log that grows faster than that is never caught up with.
+We take that for the cause of the runs that took over 60 s, though none of ours did. Its test had one shard, whose waits were short. Now a piece goes at once, and the next one waits.
+
+**It took its second and third shards while the first congested it,** because leaders that were 86% busy offered them. Its p99 was then over 4 s for 15 s.
+
+**Two setbacks of cold code kept it out for ten minutes,** in the simulation, and `skald restart` failed after three. Such a node now tries again after 30 s, and a roll waits a minute at most for a steady node to lead.
+
+The gaps between claims had been tested only for a node that stops at one shard. `LeadingUnderLoadTest` now also asks for 2.5 s between claims where no node has room.
+
+**The targets of no 429 and 150 ms are still missed.** The first shard congests the node for 5 s, with a p99 of 2.5 s. Training ends at its limit of 15 s with C2 still at work, and C2 then takes half a core for 15 s more.
+
+**After a restart of all nodes,** none trains. The ports open after 5 s, and every shard has a leader 3 s later. The loops are then 95% busy for at least 25 s, beside C2, so a shorter `Retry-After` has no idle time to fill.
+
+`bad-disks` passed at its full scale, in one run, with a longest gap of 12.2 s against a limit of 15. The emptied node was healthy only after 27 s, and trained though the load was 500 checkouts a second. That put the next fault off until just after the restart of all.
+On 0.5.0 it passed too, with a gap of 7.4 s, and that node was healthy after 4 s. The lower threshold for training was measured on one core only, and may be too low for two.
