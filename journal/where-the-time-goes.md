@@ -140,3 +140,37 @@ Of 12.6 million checkouts, 6 were refused. The last reminder fired after 1.5 s, 
 
 The waves' cost came from [hosts that led while cold](slow-routers.md). Small hosts now warm up before they lead, slow routers shed their hosts, and the directory rests a slow trio.
 Only simulation and a few processes have judged those. Does the peak now hold a p99 of 250 ms for ten minutes, and 500 ms through the same faults, with a trio at a sixth of its cores? Does a backup end while one host is starved?
+
+### The answer
+
+This is 9c0f24e2, on 468 hosts and 23 routers, with the same clients. The hosts lost a tenth of their time. **The run has no audit,** for the reason under "The collapse".
+So we worked its waits out from the clients' histories and the provider's ledger. Our copy of the ledger ended at about 510 s, and later waits include the provider's own time, about 60 ms at the median.
+
+| seconds | what happened | with prefixes: p50; p99 of each 10 s, ms | without | a call to the provider, mean ms | the rest of a saga, mean ms |
+| --- | --- | --- | --- | --- | --- |
+| 50 to 190 | The hosts compile, and the reminders fire. | 111 to 175; 253 to 414 | 127 to 178; 307 to 454 | 85 to 99 | 61 to 84 |
+| 190 to 310 | Nothing | 89 to 111; **188 to 240** | 113 to 128; 235 to 283 | 81 to 86 | 54 to 59 |
+| 310 to 510 | Nothing, in the cluster | 116 to 177; 254 to 610 | 132 to 201; 292 to 651 | 100 to 174 | 53 to 56 |
+| 510 to 660, provider's time included | Nothing | p99 of 385 to 659 | 429 to 774 | 96 to 107 | 56 to 61 |
+| 660 to 710, the same | A router is killed, and then a host. | 377 to 419 | 429 to 446 | 94 to 98 | 59 to 64 |
+| 710 to 780, the same | A trio gets a sixth of its cores. | 1,966; 1,565; then 503 to 710 | 851; 2,506; 1,235; then 753 to 964 | 91 | 64 to 133 |
+| 790 to 860, the same | Two waves of 39 hosts and 2 routers restart, 50 s apart. | 360 to 570 | 416 to 754 | 73 | 57 |
+| 860 to 910, the same | The second wave returns, and a third stops. | 685 to 1,122 | 712 to 1,138 | 223 to 374 | 59 to 67 |
+
+**The peak did not hold 250 ms for ten minutes. It did for two, with prefixes.** The last column is Skald's part, and without a fault it hardly moves.
+What moves is the call to the provider, whose simulated delay has a mean of 63 ms. Everything above that counts as Skald's wait: 20 ms at best, and 110 in the third row.
+The provider was one machine with all 25,000 calls a second in its tunnel, and a collector that stopped it 742 times, for 59 ms on average. We did not sample it, so we can't say which of those it was, or exclude the hosts' side of the call.
+**We should have measured this in the first run.** The next needs several machines for the provider, and samples of them.
+
+- **The first wave cost little,** where it had cost a p99 of 1.1 s. The later ones can't be judged, since the provider slowed.
+- **The slow trio was rested 8 to 10 s after it slowed,** led again on trial after two minutes, and took its copies back a minute later. Its p99 missed 500 ms throughout.
+- Another 20 rests were of hosts that we had not slowed, but for one. Hosts were also judged slow 762 times, so that is still frequent.
+- **A backup began during the stocking, with one host at a sixth of its core for 70 s.** It had copied nothing after 56 s, and ended after 87 s with all 468 shards and 1.6 GB. So it succeeded, but we did not show that it ends while a host stays starved.
+
+### The collapse
+
+At 920 s, calls to the provider began to take seconds, and then to time out, on every host that we looked at. The hosts were 43% idle, and their commits took 3 ms as before. We don't know what began it. The third wave's hosts were returning,
+and the provider's ledger had reached 23 million charges. It lasted until about a minute after the load, while hosts dialed the provider again and again.
+
+**Two hosts then drained their backlogs at 5 and 2 calls a second,** though the provider answered in 80 ms and their usual rate was about 50. Six minutes after the load, 636 sagas still waited there, so the audit could not begin.
+We suspect that they learnt their normal rate during the outage. This build lacked the mend for [a rate that is learnt too low](one-pace-for-each-node.md), and nobody has shown that the mend covers this case.
