@@ -10,6 +10,7 @@ import dev.skald.node.setup.FoundedMark;
 import dev.skald.node.setup.NodeSetup;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Option;
     description = "Add nodes to a running cluster, which then moves replicas to them.")
 public final class AddNodeCommand extends FolderCommand {
   private static final int PORTS_A_NODE = 10;
+  private static final Duration POLL = Duration.ofMillis(200);
 
   @Option(names = "--count", paramLabel = "N", description = "How many to add. Default: 1.")
   private int count = 1;
@@ -103,8 +105,23 @@ public final class AddNodeCommand extends FolderCommand {
         say("Copy the other nodes' node.toml to their machines too. They need no restart.");
       } else if (!noStart) {
         local.start(added, timeoutOption.timeout());
+        awaitJoined(added, directory);
       }
       say("Follow the rebalancing with: skald nodes --dir " + dir);
+    }
+  }
+
+  /** A node is healthy a moment before the directory counts it, and a drain needs the latter. */
+  private void awaitJoined(List<ClusterFile.Node> added, DirectoryClient directory)
+      throws IOException, InterruptedException {
+    List<String> names = added.stream().map(ClusterFile.Node::name).toList();
+    long deadline = System.nanoTime() + timeoutOption.timeout().toNanos();
+    while (directory.list().nodes().stream()
+        .anyMatch(node -> names.contains(node.name()) && node.state().equals("joining"))) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("The new nodes run, but have not all joined. See: skald nodes");
+      }
+      Thread.sleep(POLL);
     }
   }
 
