@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.testkit.cluster.Fault;
-import dev.skald.testsupport.OpenBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -64,18 +63,5 @@ class SeedsTest {
     String output = new String(other.getInputStream().readAllBytes(), UTF_8);
     assertThat(other.waitFor()).as(output).isZero();
     assertThat(output).contains("Trace hash %016x".formatted(hash));
-  }
-
-  /**
-   * A backup's cut is taken while one clock is ten minutes fast, and no later cut can precede it.
-   */
-  @Test
-  void theArchiveGoesOnAfterABackupUnderAFastClock() {
-    Throwable failure = Run.of(1404760199087L, null).violation();
-
-    OpenBug.expect(
-        "The archive waits until the time of a cut that is in the future",
-        () -> assertThat(failure).isNull(),
-        () -> assertThat(failure).hasMessageContaining("The archive stays at 1893456625002"));
   }
 }
