@@ -1,7 +1,7 @@
 package dev.skald.simulation;
 
 import dev.skald.core.archive.Chains;
-import dev.skald.core.archive.Course;
+import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.archive.Segmenter;
 import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.backup.Cuts;
@@ -179,15 +179,15 @@ final class ArchiveDrill {
       Long next = bases.higherKey(base.getKey());
       long last = next == null ? chains.latest() : Math.min(chains.latest(), next + 1000);
       for (long second = Cuts.secondOf(base.getKey()) + 1000; second <= last; second += 1000) {
-        compare(base.getValue(), chains.coursesTo(second), second);
+        compare(base.getValue(), chains.replayPlansTo(second), second);
         restored++;
       }
     }
     return restored;
   }
 
-  private void compare(Snapshot base, List<Course> courses, long second) {
-    Snapshot replayed = base.replayed(courses, archive);
+  private void compare(Snapshot base, List<ReplayPlan> replayPlans, long second) {
+    Snapshot replayed = base.replayed(replayPlans, archive);
     Invariant.BACKUPS_SHOW_ONE_MOMENT.requireEqual(
         "What is amiss at " + second, replayed.disagreement(), Optional.empty());
     replayed.forEachShard(
@@ -211,6 +211,6 @@ final class ArchiveDrill {
     Chains chains = archive.chainsFrom(backup);
     long first = Cuts.secondOf(cut.getAsLong()) + 1000;
     long second = random.nextBoolean() ? first : first + 1000 * random.nextLong(8);
-    return backup.replayed(chains.coursesTo(Math.min(second, chains.latest())), archive);
+    return backup.replayed(chains.replayPlansTo(Math.min(second, chains.latest())), archive);
   }
 }

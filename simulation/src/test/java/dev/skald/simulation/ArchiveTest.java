@@ -116,7 +116,7 @@ class ArchiveTest {
 
           Chains chains = shop.chains();
           Snapshot latest =
-              shop.base.replayed(chains.coursesTo(chains.latest()), shop.drill.archive());
+              shop.base.replayed(chains.replayPlansTo(chains.latest()), shop.drill.archive());
           Cluster restored = new Cluster(stage.cluster.app(), LAYOUT, 1, null, latest);
           restored.time().skip(60_000);
           restored.time().runUntil(restored::healthy, 60_000);

@@ -152,7 +152,7 @@ public final class Skald implements AutoCloseable {
   private static void describeAndExit(App app, Path file) {
     try {
       Catalog catalog = new Catalog(app);
-      Files.write(Omissions.beside(file), Json.write(Omissions.of(catalog)));
+      Files.write(MissingDeclarations.beside(file), Json.write(MissingDeclarations.of(catalog)));
       Files.write(file, catalog.manifest().toJson());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

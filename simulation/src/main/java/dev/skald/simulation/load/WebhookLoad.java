@@ -6,7 +6,7 @@ import dev.skald.api.Delivery;
 import dev.skald.core.request.Offer;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.core.webhook.Courier;
+import dev.skald.core.webhook.EventDelivery;
 import dev.skald.core.webhook.RouteNames;
 import dev.skald.core.webhook.WebhookEvent;
 import dev.skald.model.catalog.Catalog;
@@ -80,7 +80,7 @@ public final class WebhookLoad implements Load {
 
   private void post(Payment payment, int tries) {
     boolean repeat = payment.acknowledged;
-    new Courier(
+    new EventDelivery(
             eventOf(payment, dice.chance(0.8) ? 0 : purses.size() - 1),
             (request, then) -> client.once(request, then),
             response -> {

@@ -10,12 +10,12 @@ import dev.skald.core.backup.ShardCut;
 import dev.skald.core.directory.Overview;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.wire.Format;
+import dev.skald.node.backup.AncestryCheck;
 import dev.skald.node.backup.Attempts;
 import dev.skald.node.backup.BackupOrder;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.CutFiles;
 import dev.skald.node.backup.KeptCut;
-import dev.skald.node.backup.Lineage;
 import dev.skald.node.backup.Progress;
 import dev.skald.node.config.BackupSettings;
 import dev.skald.node.config.ConfigException;
@@ -176,7 +176,7 @@ public final class BackupCommand extends FolderCommand {
       DirectoryClient directory, CutClient client, BackupFolder folder)
       throws IOException, InterruptedException {
     Trial.awaitEnd(ClusterFile.read(dir));
-    String founding = Lineage.requireContinued(folder, directory);
+    String founding = AncestryCheck.requireContinued(folder, directory);
     try (KeptCut cut = KeptCut.take(client)) {
       return save(cut, founding, directory, client, folder);
     }

@@ -9,7 +9,7 @@ import dev.skald.cli.local.ClusterFile;
 import dev.skald.cli.local.ClusterOptions;
 import dev.skald.cli.local.FolderCommand;
 import dev.skald.cli.local.Preflight;
-import dev.skald.core.archive.Course;
+import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.port.DamagedException;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.json.Notations;
@@ -165,12 +165,12 @@ public final class RestoreCommand extends FolderCommand {
     try (BackupBucket bucket = BackupBucket.forReading(from)) {
       RestorePoint point = choosePoint(bucket);
       BackupStore.Contents backup = withItsCode(point, bucket);
-      List<Course> courses = point.courses().isEmpty() ? null : point.courses();
+      List<ReplayPlan> replayPlans = point.replayPlans().isEmpty() ? null : point.replayPlans();
       if (!nodesDownload()) {
-        return new Restored(point.describe(), restoreHere(backup, courses, bucket));
+        return new Restored(point.describe(), restoreHere(backup, replayPlans, bucket));
       }
-      ClusterFile cluster = prepare(backup, courses, bucket);
-      RestorePlan plan = plan(cluster, backup, courses);
+      ClusterFile cluster = prepare(backup, replayPlans, bucket);
+      RestorePlan plan = plan(cluster, backup, replayPlans);
       for (ClusterFile.Node node : cluster.nodes()) {
         Path config = Path.of(node.config());
         RestorePlan own = plan.forNode(NodeConfig.load(config));
@@ -320,7 +320,7 @@ public final class RestoreCommand extends FolderCommand {
 
   /** Writes all of the new cluster but its data and {@code cluster.json}. */
   private ClusterFile prepare(
-      BackupStore.Contents backup, @Nullable List<Course> courses, BackupStore store)
+      BackupStore.Contents backup, @Nullable List<ReplayPlan> replayPlans, BackupStore store)
       throws IOException {
     BackupStore.Origin origin = settingsKey.open(backup.origin(), options.givenApp().keySet());
     Path code = claimDir().toRealPath().resolve("code-from-backup");
@@ -331,23 +331,23 @@ public final class RestoreCommand extends FolderCommand {
     }
     options.appChangedFrom(origin).forEach(name -> changes.add("restore changed app." + name));
     options.inherit(origin, deployed ? "" : Origins.unpack(origin, store, code), example);
-    options.keepGrowing(origin, (courses == null ? backup.shards() : courses).size());
+    options.keepGrowing(origin, (replayPlans == null ? backup.shards() : replayPlans).size());
     ClusterFile cluster = options.prepareWithoutData(dir, example);
     Folders.delete(code);
     return cluster;
   }
 
   private RestorePlan plan(
-      ClusterFile cluster, BackupStore.Contents backup, @Nullable List<Course> courses)
+      ClusterFile cluster, BackupStore.Contents backup, @Nullable List<ReplayPlan> replayPlans)
       throws IOException, InterruptedException {
     return new RestorePlan(
-        changes, options.namesCode() ? buildToCheck(cluster, backup.format()) : null, courses);
+        changes, options.namesCode() ? buildToCheck(cluster, backup.format()) : null, replayPlans);
   }
 
   private ClusterFile restoreHere(
-      BackupStore.Contents backup, @Nullable List<Course> courses, BackupStore store)
+      BackupStore.Contents backup, @Nullable List<ReplayPlan> replayPlans, BackupStore store)
       throws IOException, InterruptedException {
-    ClusterFile cluster = prepare(backup, courses, store);
+    ClusterFile cluster = prepare(backup, replayPlans, store);
     List<NodeConfig> configs =
         cluster.nodes().stream().map(node -> NodeConfig.load(Path.of(node.config()))).toList();
     if (configs.stream().map(config -> config.data().normalize()).distinct().count()
@@ -356,7 +356,7 @@ public final class RestoreCommand extends FolderCommand {
           "These settings give several nodes one data folder here; leave out --set data, and move"
               + " each node's folder afterwards");
     }
-    RestorePlan plan = plan(cluster, backup, courses);
+    RestorePlan plan = plan(cluster, backup, replayPlans);
     for (NodeConfig config : configs) {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());

@@ -1,6 +1,6 @@
 package dev.skald.cli.backup;
 
-import dev.skald.core.archive.Course;
+import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Restore;
 import dev.skald.core.host.RestoreCheck;
@@ -23,29 +23,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes how the new cluster differs from the old one
  * @param build the code that must be able to read the backup, or null if that is not to be checked
- * @param courses each shard's way through the archive, or null for the backup as it is
+ * @param replayPlans each shard's way through the archive, or null for the backup as it is
  */
-record RestorePlan(List<String> changes, @Nullable Manifest build, @Nullable List<Course> courses) {
+record RestorePlan(
+    List<String> changes, @Nullable Manifest build, @Nullable List<ReplayPlan> replayPlans) {
   /** Without the steps of other nodes' shards, of which a large cluster has millions. */
   RestorePlan forNode(NodeConfig config) {
-    if (courses == null) {
+    if (replayPlans == null) {
       return this;
     }
-    List<ShardSpec> shards = restoreOf(config, courses).shards();
-    List<Course> own =
+    List<ShardSpec> shards = restoreOf(config, replayPlans).shards();
+    List<ReplayPlan> own =
         IntStream.range(0, shards.size())
             .mapToObj(
                 i ->
                     shards.get(i).isOn(config.node())
-                        ? courses.get(i)
-                        : courses.get(i).withoutSteps())
+                        ? replayPlans.get(i)
+                        : replayPlans.get(i).withoutSteps())
             .toList();
     return new RestorePlan(changes, build, own);
   }
 
-  private static Restore restoreOf(NodeConfig config, List<Course> shards) {
+  private static Restore restoreOf(NodeConfig config, List<ReplayPlan> shards) {
     return new Restore(
-        shards.stream().map(Course::cut).toList(),
+        shards.stream().map(ReplayPlan::cut).toList(),
         config.clusterMap().nodes().subList(0, config.founders()),
         config.topology(),
         Json.fingerprint(Json.write(config.cluster())));
@@ -70,11 +71,11 @@ record RestorePlan(List<String> changes, @Nullable Manifest build, @Nullable Lis
       @Nullable RestoreCheck check,
       Set<Integer> checked)
       throws IOException {
-    List<Course> all =
-        courses != null
-            ? courses
+    List<ReplayPlan> all =
+        replayPlans != null
+            ? replayPlans
             : IntStream.range(0, saved.size())
-                .mapToObj(i -> new Course(saved.get(i).cut(), i, List.of()))
+                .mapToObj(i -> new ReplayPlan(saved.get(i).cut(), i, List.of()))
                 .toList();
     Restore restore = restoreOf(config, all);
     restore.note(changes);
@@ -85,15 +86,15 @@ record RestorePlan(List<String> changes, @Nullable Manifest build, @Nullable Lis
       for (int i = 0; i < shards.size(); i++) {
         ShardSpec shard = shards.get(i);
         if (shard.isOn(config.node())) {
-          Course course = all.get(i);
-          BackupStore.Shard base = saved.get(course.base());
+          ReplayPlan replayPlan = all.get(i);
+          BackupStore.Shard base = saved.get(replayPlan.base());
           data.add(
               shard.id(),
               base.cut().parts(),
               part -> backups.openFile(base.files().get(part)),
               (store, waiter) -> {
-                if (backups instanceof BackupBucket bucket && !course.steps().isEmpty()) {
-                  course.replay(store, bucket.archive().sourceOf(course.steps()), waiter);
+                if (backups instanceof BackupBucket bucket && !replayPlan.steps().isEmpty()) {
+                  replayPlan.replay(store, bucket.archive().sourceOf(replayPlan.steps()), waiter);
                 }
                 if (check != null && checked.add(shard.id())) {
                   check.add(shard, store);

@@ -12,8 +12,8 @@ import dev.skald.model.deploy.Announcement;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Format;
+import dev.skald.node.backup.AncestryCheck;
 import dev.skald.node.backup.BackupOrder;
-import dev.skald.node.backup.Lineage;
 import dev.skald.node.backup.Progress;
 import java.io.IOException;
 import java.net.URI;
@@ -32,7 +32,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** Asks a running cluster's directory, through any of its nodes. */
-public final class DirectoryClient implements Lineage.Cluster, AutoCloseable {
+public final class DirectoryClient implements AncestryCheck.Cluster, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(4);
 

@@ -6,7 +6,7 @@ import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.deploy.UpgradeCheck;
 import dev.skald.model.json.Json;
-import dev.skald.node.Omissions;
+import dev.skald.node.MissingDeclarations;
 import dev.skald.node.Skald;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,13 +36,13 @@ public final class Preflight implements UpgradeCheck.Cluster {
   }
 
   /** What a build of this release says of itself. */
-  public record Description(Manifest manifest, Omissions omissions) {}
+  public record Description(Manifest manifest, MissingDeclarations omissions) {}
 
   public static Description describe(ClusterFile.Node node, Path dir, Duration timeout)
       throws IOException, InterruptedException {
     Manifest manifest = manifestOf(node, dir, timeout);
-    byte[] omissions = Files.readAllBytes(Omissions.beside(manifestFile(dir)));
-    return new Description(manifest, Json.read(omissions, Omissions.class));
+    byte[] omissions = Files.readAllBytes(MissingDeclarations.beside(manifestFile(dir)));
+    return new Description(manifest, Json.read(omissions, MissingDeclarations.class));
   }
 
   private static Path manifestFile(Path dir) {

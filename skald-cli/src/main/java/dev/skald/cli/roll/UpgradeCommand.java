@@ -12,7 +12,7 @@ import dev.skald.cli.local.Trial;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.deploy.UpgradeCheck;
 import dev.skald.model.wire.Format;
-import dev.skald.node.Omissions;
+import dev.skald.node.MissingDeclarations;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.NodeSetup;
@@ -197,7 +197,7 @@ public final class UpgradeCommand extends RollingCommand {
     BuildComparison.check(before, build.manifest(), timeout());
   }
 
-  private void requireDeclared(Omissions omissions) throws IOException {
+  private void requireDeclared(MissingDeclarations omissions) throws IOException {
     if (!force && !omissions.required().isEmpty()) {
       throw new IOException(
           "The new code was not deployed. " + String.join(". ", omissions.required()) + ".");

@@ -23,13 +23,13 @@ public final class Chains {
   private record Start(int shard, Mark mark) {}
 
   /** How far one shard has been followed. */
-  private record Walk(int shard, int end, int base, Mark mark, List<Course.Step> steps) {}
+  private record Walk(int shard, int end, int base, Mark mark, List<ReplayPlan.Step> steps) {}
 
   /** A shard whose chain stops at that cut. */
   public record End(int shard, long cut) {}
 
   private final List<ShardCut> base;
-  private final Map<Start, Course.Step> steps = new HashMap<>();
+  private final Map<Start, ReplayPlan.Step> steps = new HashMap<>();
   private long furthest;
 
   /** The backup must have a {@link #cutOf cut}. */
@@ -48,11 +48,11 @@ public final class Chains {
     for (Segment.Link link : shipment.links()) {
       furthest = Math.max(furthest, link.to().cut());
       Start start = new Start(link.shard(), link.from());
-      Course.Step known = steps.get(start);
+      ReplayPlan.Step known = steps.get(start);
       // Two ways on from one state mean that disks were put back. The first way is the one that the
       // other shards' segments of that time agree with.
       if (known == null || link.to().time() < known.link().to().time()) {
-        known = new Course.Step(link, new ArrayList<>(1));
+        known = new ReplayPlan.Step(link, new ArrayList<>(1));
         steps.put(start, known);
       }
       if (known.link().equals(link)) {
@@ -80,8 +80,8 @@ public final class Chains {
   }
 
   /** Gives each shard of that second in hash order. It must be from the base's to the latest. */
-  public List<Course> coursesTo(long cut) {
-    List<Course> courses = new ArrayList<>();
+  public List<ReplayPlan> replayPlansTo(long cut) {
+    List<ReplayPlan> replayPlans = new ArrayList<>();
     for (Walk walk : walk(cut)) {
       if (walk.mark.cut() < cut) {
         throw new IllegalArgumentException("The archive does not reach " + cut);
@@ -91,10 +91,10 @@ public final class Chains {
       ShardCut to =
           new ShardCut(
               from.number(), walk.shard, walk.end, from.node(), time, List.of(), walk.mark);
-      courses.add(new Course(to, walk.base, walk.steps));
+      replayPlans.add(new ReplayPlan(to, walk.base, walk.steps));
     }
-    courses.sort(Comparator.comparingInt(course -> course.cut().shard()));
-    return courses;
+    replayPlans.sort(Comparator.comparingInt(replayPlan -> replayPlan.cut().shard()));
+    return replayPlans;
   }
 
   /** Follows each shard, and each half that splits off, to that cut or as far as it goes. */
@@ -106,10 +106,10 @@ public final class Chains {
     }
     List<Walk> ended = new ArrayList<>();
     for (Walk walk; (walk = begun.poll()) != null; ) {
-      List<Course.Step> taken = new ArrayList<>(walk.steps);
+      List<ReplayPlan.Step> taken = new ArrayList<>(walk.steps);
       Mark mark = walk.mark;
       int end = walk.end;
-      for (Course.Step step;
+      for (ReplayPlan.Step step;
           mark.cut() < cut && (step = steps.get(new Start(walk.shard, mark))) != null; ) {
         int upper = step.link().upper();
         if (upper != 0) {

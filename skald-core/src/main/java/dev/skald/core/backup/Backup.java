@@ -66,7 +66,7 @@ public final class Backup {
    * In epoch milliseconds.
    *
    * @param cut the latest that the shard has reached
-   * @param armed the cut of its {@link Appointment}, or 0
+   * @param armed the cut of its {@link ScheduledCut}, or 0
    */
   public record Times(long now, long cut, long armed) {}
 

@@ -45,7 +45,7 @@ record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call 
   }
 
   private @Nullable Successor successor() {
-    return call.history().trail().successor();
+    return call.stats().progress().successor();
   }
 
   /** The name of the action that now runs. */
@@ -71,7 +71,7 @@ record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call 
 
   /** The idempotency key of the action that now runs. */
   String key() {
-    return call.history().trail().actionKey(call.idempotencyKey());
+    return call.stats().progress().actionKey(call.idempotencyKey());
   }
 
   /** Whether it is the action's undo that runs. An undo's successor is run like any action. */

@@ -12,21 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stage that an attempt gives its action, or that the action derives from one. Only the methods
- * here keep its {@link Lineage}. Any other, such as {@code applyToEither}, begins a new one.
+ * here keep its {@link StageOrigin}. Any other, such as {@code applyToEither}, begins a new one.
  */
 final class ActionStage<T> extends CompletableFuture<T> {
   /** Whether it is the very stage of a look-up. */
   final boolean isLookUp;
 
-  private volatile Lineage lineage;
+  private volatile StageOrigin origin;
 
-  ActionStage(Lineage lineage, boolean isLookUp) {
+  ActionStage(StageOrigin origin, boolean isLookUp) {
     this.isLookUp = isLookUp;
-    this.lineage = lineage;
+    this.origin = origin;
   }
 
-  Lineage lineage() {
-    return lineage;
+  StageOrigin origin() {
+    return origin;
   }
 
   /** Ends the stage with its own outcome, which keeps its lineage. */
@@ -36,13 +36,13 @@ final class ActionStage<T> extends CompletableFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new ActionStage<>(lineage.unrelated(), false);
+    return new ActionStage<>(origin.unrelated(), false);
   }
 
-  private <U> CompletableFuture<U> derive(Function<Lineage, CompletableFuture<U>> method) {
-    Lineage next = lineage.derived();
+  private <U> CompletableFuture<U> derive(Function<StageOrigin, CompletableFuture<U>> method) {
+    StageOrigin next = origin.derived();
     CompletableFuture<U> stage = method.apply(next);
-    ((ActionStage<U>) stage).lineage = next;
+    ((ActionStage<U>) stage).origin = next;
     return stage;
   }
 
@@ -105,7 +105,7 @@ final class ActionStage<T> extends CompletableFuture<T> {
   /** This comes first, since another thread may run the dependents as soon as the stage ends. */
   private void endByHand() {
     if (!isDone()) {
-      lineage.cut();
+      origin.cut();
     }
   }
 
@@ -141,13 +141,13 @@ final class ActionStage<T> extends CompletableFuture<T> {
 
   @Override
   public void obtrudeValue(T value) {
-    lineage.cut();
+    origin.cut();
     super.obtrudeValue(value);
   }
 
   @Override
   public void obtrudeException(Throwable thrown) {
-    lineage.cut();
+    origin.cut();
     super.obtrudeException(thrown);
   }
 }

@@ -8,10 +8,10 @@ import dev.skald.api.Http;
 import dev.skald.api.NotSent;
 import dev.skald.api.Refusal;
 import dev.skald.core.call.outgoing.BlockingWork;
+import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.outgoing.Outgoing;
 import dev.skald.core.call.outgoing.Repeats;
 import dev.skald.core.call.outgoing.SavedRequest;
-import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
@@ -73,7 +73,7 @@ final class AttemptHandle implements Attempt {
   private @Nullable Action<?, ?> next;
 
   /** That of the stage which {@link #then} has returned. */
-  private @Nullable Lineage handOver;
+  private @Nullable StageOrigin handOver;
 
   /** Why something was not let through. Nothing later is, and the attempt fails even if caught. */
   private @Nullable Exception objection;
@@ -83,7 +83,7 @@ final class AttemptHandle implements Attempt {
     this.deliveries = deliveries;
     repeats = flight.repeats();
     effect = new Effect(flight.earlierInDoubt());
-    number = call.history().attempts();
+    number = call.stats().attempts();
     trace = call.trace();
     onlyReads = call.onlyReads();
   }
@@ -132,7 +132,7 @@ final class AttemptHandle implements Attempt {
       return;
     }
     if (effect.state() == EffectState.NONE) {
-      if (repeats.trail().effects() > 0 && !found) {
+      if (repeats.progress().effects() > 0 && !found) {
         objection = failure(SKIPPED.formatted("The action's result is not accepted"));
       }
     } else if (!effect.allowsResult(ofUndo)) {
@@ -147,7 +147,7 @@ final class AttemptHandle implements Attempt {
     if (objection == null
         && handOver != null
         && effect.stands()
-        && !handOver.follows(requireNonNull(effectStage).lineage())) {
+        && !handOver.follows(requireNonNull(effectStage).origin())) {
       return effect.retryFor(
           "An action whose effect has been applied hands over by returning attempt.then from thenCompose on that effect's stage. A stage that was timed out, an Async or Either stage, allOf and a future that the attempt did not give may have given up on the effect. Chain to the stage of attempt.http or attempt.blocking itself, and wait for anything else before the effect, or in the successor");
     }
@@ -268,7 +268,7 @@ final class AttemptHandle implements Attempt {
   private CompletionStage<Http.Response> send(Http.Request request, SavedRequest fresh) {
     SavedRequest saved;
     synchronized (this) {
-      if (repeats.trail().request() != null && !effect.mayBeLetIn()) {
+      if (repeats.progress().request() != null && !effect.mayBeLetIn()) {
         repeats = repeats.with(repeats.turnedAway(flight.requestsInDoubt()));
       }
       try {
@@ -276,7 +276,7 @@ final class AttemptHandle implements Attempt {
       } catch (Failure barred) {
         throw object(barred);
       }
-      repeats = repeats.with(repeats.trail().sending(List.of(saved)));
+      repeats = repeats.with(repeats.progress().sending(List.of(saved)));
     }
     return flight.sendOnceSaved(saved, Outgoing.traced(saved.rebuild(request, fresh), trace));
   }
@@ -305,7 +305,7 @@ final class AttemptHandle implements Attempt {
       } catch (Failure barred) {
         throw object(barred);
       }
-      repeats = repeats.with(repeats.trail().blocking(BlockingWork.ONE));
+      repeats = repeats.with(repeats.progress().blocking(BlockingWork.ONE));
     }
     return watchEffect(
         flight.blockOnceSaved(work),
@@ -325,7 +325,7 @@ final class AttemptHandle implements Attempt {
       EffectState state = effect.state();
       if (state != EffectState.NONE && !(isRequest && state.mayBeSentAgain())) {
         return CompletableFuture.failedFuture(object(failure(repeats.secondEffect(summary))));
-      } else if (state != EffectState.NONE && repeats.trail().effects() == 0) {
+      } else if (state != EffectState.NONE && repeats.progress().effects() == 0) {
         return CompletableFuture.failedFuture(object(effect.retryFor(NEVER_BUILT)));
       }
       effect.asked();
@@ -350,14 +350,14 @@ final class AttemptHandle implements Attempt {
   public synchronized <R> CompletionStage<R> then(Action<?, R> successor) {
     requireNonNull(successor, "successor");
     requireOpen();
-    Trail trail = repeats.trail();
+    CallProgress progress = repeats.progress();
     boolean asked = effect.state() != EffectState.NONE;
     if (onlyReads) {
       throw object(
           failure("An ExternalRead can't hand over. Make all its look-ups in one attempt"));
-    } else if (!asked && trail.hasEffect()) {
+    } else if (!asked && progress.hasEffect()) {
       throw object(failure(SKIPPED.formatted("The action can't hand over")));
-    } else if (trail.blocked() && trail.request() != null) {
+    } else if (progress.blocked() && progress.request() != null) {
       throw object(
           failure(
               "The action can't hand over, since an earlier release may have begun more of it than this request. Look that up, finish or undo the call by hand, and resolve it"));
@@ -367,7 +367,7 @@ final class AttemptHandle implements Attempt {
               "An action can't hand over until its effect is settled. Its reader or blocking code must return, or throw a Refusal: Refusal.keyChecked if it may have been applied"));
     }
     next = successor;
-    handOver = new Lineage(stages, null);
+    handOver = new StageOrigin(stages, null);
     ActionStage<R> stage = new ActionStage<>(handOver, false);
     stage.deliver(null, null);
     return stage;
@@ -402,7 +402,7 @@ final class AttemptHandle implements Attempt {
   private <A, T> CompletionStage<T> watchLookUp(
       CompletionStage<A> source, Deliveries.Reader<A, T> reader) {
     return deliveries.relay(
-        source, reader, this::lookUpEnded, new ActionStage<>(new Lineage(stages, null), true));
+        source, reader, this::lookUpEnded, new ActionStage<>(new StageOrigin(stages, null), true));
   }
 
   private synchronized void lookUpEnded(@Nullable Object answer, @Nullable Throwable thrown) {
@@ -427,7 +427,7 @@ final class AttemptHandle implements Attempt {
 
   private <A, T> CompletionStage<T> watchEffect(
       CompletionStage<A> source, Deliveries.Reader<A, T> reader, Judge<A> judge) {
-    ActionStage<T> stage = new ActionStage<>(new Lineage(stages, null), false);
+    ActionStage<T> stage = new ActionStage<>(new StageOrigin(stages, null), false);
     synchronized (this) {
       effectStage = stage;
     }

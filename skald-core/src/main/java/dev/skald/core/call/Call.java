@@ -34,7 +34,7 @@ public record Call(
     byte[] result,
     @Nullable ReplyTo replyTo,
     String trace,
-    History history,
+    AttemptStats stats,
     CallKey id,
     int epoch,
     @Nullable AskedWait askedWait)
@@ -79,7 +79,7 @@ public record Call(
       CallKey id,
       int epoch) {
     return new Call(
-        owner, key, purpose, action, body, result, replyTo, "", History.NONE, id, epoch, null);
+        owner, key, purpose, action, body, result, replyTo, "", AttemptStats.NONE, id, epoch, null);
   }
 
   static Call read(Input in) {
@@ -98,7 +98,7 @@ public record Call(
         (flags & RESULT) != 0 ? in.bytes() : Bytes.EMPTY,
         (flags & CALLBACK) != 0 ? ReplyTo.read(in) : null,
         (flags & TRACE) != 0 ? in.string() : "",
-        History.read(in, body, id.text()),
+        AttemptStats.read(in, body, id.text()),
         id,
         (flags & EPOCH) != 0 ? (int) in.varlong() : 0,
         (flags & WAIT) != 0 ? AskedWait.read(in) : null);
@@ -123,7 +123,7 @@ public record Call(
     if (!trace.isEmpty()) {
       out.string(trace);
     }
-    history.writeTo(out, body, id.text());
+    stats.writeTo(out, body, id.text());
     if (epoch != 0) {
       out.varint(epoch);
     }
@@ -142,7 +142,7 @@ public record Call(
    * up by what it does. Otherwise, or if that is long, no bytes.
    */
   public byte[] bodyToShow(BatchContext context) {
-    Successor successor = history.trail().successor();
+    Successor successor = stats.progress().successor();
     byte[] shown = successor == null ? body : successor.body();
     boolean doubted =
         context.restores.ever()
@@ -154,13 +154,13 @@ public record Call(
   /** The bytes of whatever in it can be large. */
   int weight() {
     int callback = replyTo == null ? 0 : replyTo.object().size() + replyTo.body().length;
-    return owner.size() + body.length + result.length + callback + history.weight();
+    return owner.size() + body.length + result.length + callback + stats.weight();
   }
 
   /** What the service sees, on every attempt and from any node. */
   public String idempotencyKey() {
     String first = purpose == Purpose.UNDO ? id.text() + "-undo" : id.text();
-    return history.newKeys() == 0 ? first : first + "-r" + history.newKeys();
+    return stats.newKeys() == 0 ? first : first + "-r" + stats.newKeys();
   }
 
   /** This call as part of a trace, if {@code traceparent} is not empty. */
@@ -176,7 +176,7 @@ public record Call(
             result,
             replyTo,
             traceparent,
-            history,
+            stats,
             id,
             epoch,
             askedWait);
@@ -189,7 +189,7 @@ public record Call(
 
   /** This read, less the mark of an attempt. */
   Call unmarked() {
-    return history.inDoubt() ? with(history.dated(0), id, epoch, askedWait) : this;
+    return stats.inDoubt() ? with(stats.dated(0), id, epoch, askedWait) : this;
   }
 
   /** This call as one that only an operator may have sent, since a lost cluster may have. */
@@ -198,14 +198,14 @@ public record Call(
   }
 
   Call with(CallKey changed) {
-    return with(history, changed, epoch, askedWait);
+    return with(stats, changed, epoch, askedWait);
   }
 
   /** This call as one that may have been made from that time on, unless that is 0. */
   Call doubtedSince(long date) {
-    return date == 0 || (history.inDoubt() && history.firstAt() <= date)
+    return date == 0 || (stats.inDoubt() && stats.firstAt() <= date)
         ? this
-        : with(history.dated(date), id, epoch, askedWait);
+        : with(stats.dated(date), id, epoch, askedWait);
   }
 
   /**
@@ -215,22 +215,22 @@ public record Call(
    */
   Call foundNotApplied(Restores restores, long keySeenAt, long now) {
     if (onlyReads()) {
-      return with(history);
+      return with(stats);
     }
     Call sure =
         with(
-            history,
+            stats,
             id.with(CallKey.Status.SOLE).seenAt(keySeenAt),
             Math.max(epoch, restores.latest()),
             null);
-    return sure.doubtedSince(restores.doubts(epoch) && history.newKeys() > 0 ? now : 0);
+    return sure.doubtedSince(restores.doubts(epoch) && stats.newKeys() > 0 ? now : 0);
   }
 
   /**
    * A lost cluster may have handed a call in doubt to another successor, and so used another key.
    */
   Call handedTo(Successor next, Restores restores) {
-    return with(history.handedTo(next), restores.judge(id.seenAt(0), false, epoch), epoch, null);
+    return with(stats.handedTo(next), restores.judge(id.seenAt(0), false, epoch), epoch, null);
   }
 
   boolean mayBeRefused() {
@@ -240,20 +240,20 @@ public record Call(
   /** The action's name and, unless they are the call's own, the keys that its service has seen. */
   String title() {
     String first = purpose == Purpose.UNDO ? "undo of " + action : action;
-    return first + history.trail().describe(idempotencyKey());
+    return first + stats.progress().describe(idempotencyKey());
   }
 
   Call waiting(AskedWait wait) {
-    return with(history, id, epoch, wait);
+    return with(stats, id, epoch, wait);
   }
 
   /** It has no {@link #askedWait}, which ends with the next attempt. */
-  Call with(History changed) {
+  Call with(AttemptStats changed) {
     return with(changed, id, epoch, null);
   }
 
-  private Call with(History history, CallKey id, int epoch, @Nullable AskedWait askedWait) {
+  private Call with(AttemptStats stats, CallKey id, int epoch, @Nullable AskedWait askedWait) {
     return new Call(
-        owner, key, purpose, action, body, result, replyTo, trace, history, id, epoch, askedWait);
+        owner, key, purpose, action, body, result, replyTo, trace, stats, id, epoch, askedWait);
   }
 }

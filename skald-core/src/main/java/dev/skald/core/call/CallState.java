@@ -4,9 +4,9 @@ import java.util.Set;
 
 /**
  * What the service may have seen of an unsettled call, between its attempts. The state follows from
- * the call's {@link History}, and every attempt is saved as {@link #IN_DOUBT} before it begins, so
- * that is what the next leader finds. An operator may settle a call in any state, or start its
- * present action afresh.
+ * the call's {@link AttemptStats}, and every attempt is saved as {@link #IN_DOUBT} before it
+ * begins, so that is what the next leader finds. An operator may settle a call in any state, or
+ * start its present action afresh.
  */
 enum CallState {
   /** Nothing of the call can stand. */
@@ -56,9 +56,7 @@ enum CallState {
     }
   }
 
-  static CallState of(History history) {
-    return history.inDoubt()
-        ? IN_DOUBT
-        : history.trail().successor() == null ? UNSENT : HANDED_OVER;
+  static CallState of(AttemptStats stats) {
+    return stats.inDoubt() ? IN_DOUBT : stats.progress().successor() == null ? UNSENT : HANDED_OVER;
   }
 }

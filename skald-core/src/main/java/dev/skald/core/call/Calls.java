@@ -198,7 +198,7 @@ public final class Calls implements CallIntake {
     ServiceQueue calls = service(service).calls;
     Slot slot = calls.findUnsent(ticket, key);
     if (slot != null) {
-      CallState.Transition.DROP.requireFrom(CallState.of(slot.call.history()));
+      CallState.Transition.DROP.requireFrom(CallState.of(slot.call.stats()));
       calls.remove(slot);
       outcomes.forget(slot.call, Outcomes.isListed(slot.queue, slot.call));
     }
@@ -264,7 +264,7 @@ public final class Calls implements CallIntake {
   private void lookAhead(Throttle throttle) {
     while (!throttle.unseen.isEmpty() && context.hasRoom()) {
       Call call = throttle.unseen.removeLast();
-      ActionCode code = throttle.calls.codeOf(call.with(call.history().begun(context.now())));
+      ActionCode code = throttle.calls.codeOf(call.with(call.stats().begun(context.now())));
       if (code.isOneRequest()) {
         InFlightCall flight = new HttpAttempt(home, throttle.rehearsalOf(call), code, ranAt, 0);
         flight.prepare();
@@ -332,7 +332,7 @@ public final class Calls implements CallIntake {
     }
     if (from.holdsOnlyUntried()
         && call.purpose() == Call.Purpose.STEP
-        && call.history().mayBeDropped()) {
+        && call.stats().mayBeDropped()) {
       long margin = throttle.marginMillis(choice);
       if (margin > 0 && listener.deadline(call) - context.passed() < margin) {
         calls.spill(slot);
@@ -350,7 +350,7 @@ public final class Calls implements CallIntake {
       holdForItsKey(calls, ages.correct(call), listener);
       return;
     }
-    ActionCode code = calls.codeOf(call.with(call.history().begun(ages.dateOfAttempt(call))));
+    ActionCode code = calls.codeOf(call.with(call.stats().begun(ages.dateOfAttempt(call))));
     long keyMillis = ages.millisLeft(calls, call);
     InFlightCall flight =
         code.isOneRequest()
@@ -413,7 +413,7 @@ public final class Calls implements CallIntake {
   }
 
   private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {
-    String last = call.history().lastFailure();
+    String last = call.stats().lastFailure();
     String reason =
         ages.mayHaveAnotherKey(call)
             ? Restores.KEY_UNKNOWN
@@ -555,7 +555,8 @@ public final class Calls implements CallIntake {
   public Response choices(Address owner, String idempotencyKey, Listener listener) throws Failure {
     Key row = stalledRow(owner, idempotencyKey);
     ServiceQueue calls = queueOf(row);
-    return Response.ok(Choice.describe(context, calls.name, withoutMark(row), listener).toBytes());
+    return Response.ok(
+        OperatorChoice.describe(context, calls.name, withoutMark(row), listener).toBytes());
   }
 
   /** The call, less any doubt that comes only from an attempt whose end is still to be seen. */
@@ -564,7 +565,7 @@ public final class Calls implements CallIntake {
     boolean onlyMarked =
         flights.stream()
             .anyMatch(flight -> row.equals(flight.slot().row) && !flight.earlierInDoubt());
-    return onlyMarked ? call.with(call.history().dated(0)) : call;
+    return onlyMarked ? call.with(call.stats().dated(0)) : call;
   }
 
   private Key stalledRow(Address owner, String idempotencyKey) throws Failure {
@@ -599,7 +600,7 @@ public final class Calls implements CallIntake {
 
   private static void partsNeeded(String service, Call call, Consumer<String> needed) {
     needed.accept(Parts.action(service, call.action()));
-    Successor successor = call.history().trail().successor();
+    Successor successor = call.stats().progress().successor();
     if (successor != null) {
       needed.accept(Parts.action(service, successor.action()));
     }
@@ -669,7 +670,7 @@ public final class Calls implements CallIntake {
   }
 
   /** Before {@link #close}, sets aside the attempts, but for one whose code has hung. */
-  public Survivors handOver() {
+  public SurvivingAttempts handOver() {
     List<InFlightCall> all = Stream.concat(settling.stream(), flights.stream()).toList();
     for (InFlightCall hung : all) {
       if (hung.inItsCode) {
@@ -679,21 +680,21 @@ public final class Calls implements CallIntake {
     }
     List<InFlightCall> others = all.stream().filter(flight -> !flight.inItsCode).toList();
     handedOver = Set.copyOf(others);
-    return new Survivors(others, tasks);
+    return new SurvivingAttempts(others, tasks);
   }
 
   /** Before anything else, takes on those attempts whose marks have committed and ends have not. */
-  public void inherit(Survivors survivors) {
+  public void inherit(SurvivingAttempts survivors) {
     tasks = survivors.tasks;
     home = new InFlightCall.Home(context, ended::add, tasks::add);
     for (InFlightCall flight : survivors.flights) {
       ServiceQueue calls = service(flight.throttle.service()).calls;
       Slot slot = calls.reclaim(flight.slot());
-      History history = flight.call().history();
+      AttemptStats stats = flight.call().stats();
       if (slot == null
-          || slot.call.history().trail().handOvers() != history.trail().handOvers()
-          || slot.call.history().attempts() != history.attempts()
-          || slot.call.history().failures() != history.failures()) {
+          || slot.call.stats().progress().handOvers() != stats.progress().handOvers()
+          || slot.call.stats().attempts() != stats.attempts()
+          || slot.call.stats().failures() != stats.failures()) {
         flight.orphan();
         continue;
       }

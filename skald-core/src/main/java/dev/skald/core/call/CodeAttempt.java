@@ -7,9 +7,9 @@ import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
 import dev.skald.core.call.outgoing.BlockingWork;
+import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
-import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.call.pacing.BodyBudget;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.port.Loop;
@@ -41,7 +41,7 @@ final class CodeAttempt extends InFlightCall {
   private final AttemptHandle attempt;
 
   /** Whether the committed call has the action's effect. */
-  private boolean effectSaved = trail().hasEffect();
+  private boolean effectSaved = progress().hasEffect();
 
   /** While the effect waits for that commit, what would save it again. */
   private @Nullable Runnable unsaved;
@@ -51,7 +51,7 @@ final class CodeAttempt extends InFlightCall {
 
   private boolean orphaned;
 
-  /** Whether it has added this node to the call's {@link Trail#runners}. */
+  /** Whether it has added this node to the call's {@link CallProgress#runners}. */
   private boolean isRunner;
 
   private final OpenWork open = new OpenWork();
@@ -72,9 +72,9 @@ final class CodeAttempt extends InFlightCall {
   }
 
   @Override
-  Trail marked(Trail trail) {
+  CallProgress marked(CallProgress progress) {
     isRunner = true;
-    return trail.runBy(env.node());
+    return progress.runBy(env.node());
   }
 
   @Override
@@ -156,7 +156,7 @@ final class CodeAttempt extends InFlightCall {
   CompletionStage<Http.Response> sendOnceSaved(SavedRequest saved, Http.Request outgoing) {
     share.add(outgoing.body() instanceof byte[] body ? body.length : 0);
     return onceSaved(
-        trail -> trail.sending(List.of(saved)),
+        progress -> progress.sending(List.of(saved)),
         () -> {
           try {
             enter(Addresses.of(outgoing.uri()));
@@ -188,7 +188,7 @@ final class CodeAttempt extends InFlightCall {
           attempt.leave();
           return work.call();
         };
-    return onceSaved(trail -> trail.blocking(blockingWork()), () -> beginBlocking(leaving));
+    return onceSaved(progress -> progress.blocking(blockingWork()), () -> beginBlocking(leaving));
   }
 
   private BlockingWork blockingWork() {
@@ -196,7 +196,7 @@ final class CodeAttempt extends InFlightCall {
   }
 
   private <T> CompletionStage<T> onceSaved(
-      UnaryOperator<Trail> saving, Supplier<CompletionStage<T>> begin) {
+      UnaryOperator<CallProgress> saving, Supplier<CompletionStage<T>> begin) {
     CompletableFuture<Long> saved = new CompletableFuture<>();
     // This is chained first, so that the effect begins on the loop.
     CompletionStage<T> outcome =
@@ -210,15 +210,16 @@ final class CodeAttempt extends InFlightCall {
   }
 
   /** Once the effect is durable, completes {@code saved} with the time at which it was written. */
-  private void save(UnaryOperator<Trail> saving, CompletableFuture<Long> saved) {
+  private void save(UnaryOperator<CallProgress> saving, CompletableFuture<Long> saved) {
     long now = loop.millis();
     // A request that was not applied may be sent again with other credentials.
-    if (ended() || (effectSaved && saving.apply(trail()).requests().equals(trail().requests()))) {
+    if (ended()
+        || (effectSaved && saving.apply(progress()).requests().equals(progress().requests()))) {
       saved.complete(now);
       return;
     }
     effectSaved = false;
-    note(saving.apply(trail()));
+    note(saving.apply(progress()));
     calls().save(slot(), call());
     unsaved = () -> save(saving, saved);
     home()
@@ -292,7 +293,7 @@ final class CodeAttempt extends InFlightCall {
   Ending ending() {
     if (isRunner && !open.anyThread()) {
       isRunner = false;
-      note(trail().finishedBy(env.node()));
+      note(progress().finishedBy(env.node()));
     }
     return super.ending();
   }
@@ -308,7 +309,7 @@ final class CodeAttempt extends InFlightCall {
       throw new Failure(ResultCode.FAILED, AttemptHandle.NOTHING_FOLLOWS);
     }
     Successor.Earlier earlier =
-        Successor.Earlier.after(trail().successor(), attempt.effectStands());
+        Successor.Earlier.after(progress().successor(), attempt.effectStands());
     return new Ending.HandedOver(
         code.encodeSuccessor(next, earlier, env.catalog(), home().context().agreement()));
   }

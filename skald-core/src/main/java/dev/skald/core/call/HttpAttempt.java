@@ -7,10 +7,10 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Refusal;
+import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.outgoing.Outgoing;
 import dev.skald.core.call.outgoing.Repeats;
 import dev.skald.core.call.outgoing.SavedRequest;
-import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.call.pacing.BodyBudget;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.NotSentException;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpAttempt extends InFlightCall implements Attempt {
   private final Repeats repeats = repeats();
-  private List<SavedRequest> saved = trail().requests();
+  private List<SavedRequest> saved = progress().requests();
   private Http.@Nullable Request request;
   private BodyBudget.@Nullable Share share;
   private boolean sent;
@@ -76,11 +76,11 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   }
 
   @Override
-  Trail marked(Trail trail) {
+  CallProgress marked(CallProgress progress) {
     share =
         throttle.bodies.hold(
             request != null && request.body() instanceof byte[] body ? body.length : 0);
-    return trail.sending(saved);
+    return progress.sending(saved);
   }
 
   @Override
@@ -190,7 +190,7 @@ final class HttpAttempt extends InFlightCall implements Attempt {
 
   @Override
   public int number() {
-    return code.call().history().attempts();
+    return code.call().stats().attempts();
   }
 
   @Override

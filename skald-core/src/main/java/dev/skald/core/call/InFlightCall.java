@@ -6,10 +6,10 @@ import dev.skald.api.Action;
 import dev.skald.api.Refusal;
 import dev.skald.api.Retry;
 import dev.skald.api.RetryLater;
+import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.outgoing.Repeats;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
-import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.call.pacing.BodyBudget;
 import dev.skald.core.context.Context;
 import dev.skald.core.port.Loop;
@@ -109,8 +109,8 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     slot = choice.slot();
     window = choice.window();
     weight = choice.call().weight();
-    before = CallState.of(choice.call().history());
-    earlierRequests = choice.call().history().trail().requests();
+    before = CallState.of(choice.call().stats());
+    earlierRequests = choice.call().stats().progress().requests();
     restored = home.context.restores.doubts(call.epoch()) && !call.onlyReads();
     untried = choice.queue().holdsOnlyUntried();
     input =
@@ -130,7 +130,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
   }
 
   /** The trail that must be durable before the attempt begins. */
-  abstract Trail marked(Trail trail);
+  abstract CallProgress marked(CallProgress progress);
 
   /** Lets the attempt have its effects. It must see to its own {@link #end}. */
   abstract void begin();
@@ -220,7 +220,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
 
   /** What holds this attempt to the rules for repeats. */
   final Repeats repeats() {
-    return new Repeats(code.call().history().trail(), calls.keys(), code.key(), restored);
+    return new Repeats(code.call().stats().progress(), calls.keys(), code.key(), restored);
   }
 
   /** Runs the part of the action that has no effects. A failure is kept until the launch. */
@@ -234,10 +234,10 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
       // None of the action could run, so this counts towards no limit, and its own is unknown.
       policy = policy.withMaxAttempts(0);
       takeBackCount();
-    } else if (call.history().failures() >= call.history().attempts()) {
+    } else if (call.stats().failures() >= call.stats().attempts()) {
       noteLeftOpen(); // An uncounted attempt's failure could pass for the end of this one.
     }
-    note(marked(trail()));
+    note(marked(progress()));
   }
 
   /**
@@ -262,7 +262,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
   }
 
   private Action<Object, Object> decode() throws Failure {
-    if (trail().effects() > 1) {
+    if (progress().effects() > 1) {
       throw new Failure(ResultCode.FAILED, SEVERAL_EFFECTS);
     }
     Action<Object, Object> decoded = code.decode();
@@ -276,24 +276,24 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     return decoded;
   }
 
-  Trail trail() {
-    return call.history().trail();
+  CallProgress progress() {
+    return call.stats().progress();
   }
 
-  void note(Trail trail) {
-    call = call.with(call.history().with(trail));
+  void note(CallProgress progress) {
+    call = call.with(call.stats().with(progress));
   }
 
   void takeBackCount() {
-    call = call.with(call.history().notBegun());
-    if (call.history().attempts() > call.history().failures()) {
+    call = call.with(call.stats().notBegun());
+    if (call.stats().attempts() > call.stats().failures()) {
       noteLeftOpen(); // Its failure would make up for an attempt whose end nobody saw.
     }
   }
 
   /** Tells later leaders that something may still be sent. */
   private void noteLeftOpen() {
-    call = call.with(call.history().withLeftOpen());
+    call = call.with(call.stats().withLeftOpen());
   }
 
   /** It has been prepared, and will not be launched. */
@@ -417,8 +417,8 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     if (hasOpenWork()) {
       noteLeftOpen();
     }
-    if (trail().request() != null && !mayBeLetIn()) {
-      note(repeats().with(trail()).turnedAway(requestsInDoubt()));
+    if (progress().request() != null && !mayBeLetIn()) {
+      note(repeats().with(progress()).turnedAway(requestsInDoubt()));
     }
     if (cause instanceof Refusal refusal) {
       String doubt = call.onlyReads() ? null : doubtOf(refusal);
@@ -431,7 +431,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
 
   /** Why that refusal does not settle the call, or null if nothing of the call can stand. */
   private @Nullable String doubtOf(Refusal refusal) {
-    if (trail().earlierMayStand()) {
+    if (progress().earlierMayStand()) {
       return "an action before the hand-over may have been applied. " + Successor.FINISH_OR_UNDO;
     }
     return against(refusal);

@@ -43,8 +43,8 @@ final class KeyAges {
 
   /** The date to save for a call whose next attempt is about to be made. */
   long dateOfAttempt(Call call) {
-    if (call.history().inDoubt()) {
-      return correct(call).history().firstAt();
+    if (call.stats().inDoubt()) {
+      return correct(call).stats().firstAt();
     }
     if (call.id().seenAt() != 0) {
       return call.id().seenAt(); // So if the key is old, this attempt is its last.
@@ -61,14 +61,14 @@ final class KeyAges {
   /** Moves a date that a slow clock gave, so that the next leader has the right one too. */
   Call correct(Call call) {
     long date = context.passed() - longestTimed(call);
-    History history = call.history();
-    return history.inDoubt() && date > history.firstAt() ? call.with(history.dated(date)) : call;
+    AttemptStats stats = call.stats();
+    return stats.inDoubt() && date > stats.firstAt() ? call.with(stats.dated(date)) : call;
   }
 
   /** Whether the service might take a repeat of this call for a new one. */
   boolean mayBeForgotten(ServiceQueue service, Call call) {
     return mayHaveAnotherKey(call)
-        || (call.history().inDoubt() && Math.max(0, most(call)) >= service.oldestKeyMillis)
+        || (call.stats().inDoubt() && Math.max(0, most(call)) >= service.oldestKeyMillis)
         || hasOldRefusal(service, call);
   }
 
@@ -76,7 +76,7 @@ final class KeyAges {
   private boolean hasOldRefusal(ServiceQueue service, Call call) {
     return call.id().seenAt() != 0
         && !call.mayBeRefused()
-        && call.history().failures() > 0
+        && call.stats().failures() > 0
         && context.time.latest() - call.id().seenAt() >= service.oldestKeyMillis;
   }
 
@@ -92,7 +92,7 @@ final class KeyAges {
     }
     // Half of the margin is for the commit and the connection, and half for the way there.
     long left = Math.min(service.oldestKeyMillis, Long.MAX_VALUE / 4) / 18 * 19;
-    return call.history().inDoubt() ? left - most(call) : Math.max(left, FIRST_ATTEMPT_MILLIS);
+    return call.stats().inDoubt() ? left - most(call) : Math.max(left, FIRST_ATTEMPT_MILLIS);
   }
 
   /** When to look again at a call whose key {@link #mayBeForgotten}. */
@@ -112,13 +112,13 @@ final class KeyAges {
 
   /** The most that can have passed since the first attempt. */
   private long most(Call call) {
-    return Math.min(context.time.latest() - call.history().firstAt(), longestTimed(call));
+    return Math.min(context.time.latest() - call.stats().firstAt(), longestTimed(call));
   }
 
   /** The least that {@link #most} could become once more clocks are heard. */
   long least(Call call) {
     long start = startOf(call);
-    long byDate = context.passed() - call.history().firstAt();
+    long byDate = context.passed() - call.stats().firstAt();
     return start == Long.MIN_VALUE ? byDate : Math.min(byDate, context.loop.millis() - start);
   }
 

@@ -49,7 +49,7 @@ final class Outcomes {
   void ended(InFlightCall flight, Ending ending, long restMillis, Calls.Listener listener) {
     ServiceQueue calls = flight.calls();
     Call call = flight.call();
-    History history = call.history();
+    AttemptStats stats = call.stats();
     boolean listed = isListed(flight.slot().queue, call);
     ending.transition().requireFrom(flight.before);
     if (listener.isAbandoned(call)) {
@@ -67,9 +67,9 @@ final class Outcomes {
                 ? "it was refused, but must be applied: " + refused.reason()
                 : "it was refused, but " + refused.doubt() + ": " + refused.reason();
         // After a restore, a call can be old at its first attempt.
-        long longest = Math.min(250L << Math.min(history.attempts(), 20), LONGEST_REFUSED_MILLIS);
+        long longest = Math.min(250L << Math.min(stats.attempts(), 20), LONGEST_REFUSED_MILLIS);
         long wait = Math.min(ages.least(call) / 4, longest);
-        Call tried = call.with(history.failed(reason).with(history.trail().refused()));
+        Call tried = call.with(stats.failed(reason).with(stats.progress().refused()));
         failed(
             flight,
             refused.conclusive() ? outOfDoubt(tried) : tried,
@@ -82,28 +82,27 @@ final class Outcomes {
           when failed.cause() == Ending.Cause.APPLICATION
               && failed.reason().endsWith(Restores.KEY_UNKNOWN) -> {
         // An attempt that was stopped before any effect must not bar an operator's repeat.
-        boolean began = history.trail().hasEffect();
+        boolean began = stats.progress().hasEffect();
         Call held =
-            call.with(began ? history.failed(failed.reason()) : history.notBegun())
-                .withUnknownKey();
+            call.with(began ? stats.failed(failed.reason()) : stats.notBegun()).withUnknownKey();
         long due = context.time.after(ages.recheckMillis(calls, held));
         list(calls, CallQueue.FAILING, due, held, failed.reason(), listener);
       }
       case Ending.Failed failed -> {
-        history = history.failed(failed.reason());
+        stats = stats.failed(failed.reason());
         if (failed.neverSent()) {
-          history = history.neverApplied(flight.earlierRequests);
+          stats = stats.neverApplied(flight.earlierRequests);
           ages.end(call);
         }
         boolean stalled =
             listed
-                || history.failures() >= STALLED_FAILURES
+                || stats.failures() >= STALLED_FAILURES
                 || failed.waitMillis() > STALLED_WAIT_MILLIS
                 || failed.cause() == Ending.Cause.APPLICATION
                 || failed.cause() == Ending.Cause.BUILD
                 || flight.window.closed();
         long rest = Math.max(restMillis, flight.restMillis);
-        long due = failed(flight, call.with(history), rest, failed.waitMillis(), stalled, listener);
+        long due = failed(flight, call.with(stats), rest, failed.waitMillis(), stalled, listener);
         if (failed.cause() == Ending.Cause.BUILD
             && due != FOR_GOOD
             && call.purpose() == Call.Purpose.STEP) {
@@ -117,8 +116,8 @@ final class Outcomes {
   private Call outOfDoubt(Call refused) {
     Call call = ages.correct(refused);
     ages.end(call);
-    History history = call.history();
-    return call.with(history.refused()).with(call.id().seenAt(history.firstAt()));
+    AttemptStats stats = call.stats();
+    return call.with(stats.refused()).with(call.id().seenAt(stats.firstAt()));
   }
 
   /** Queues the successor as a new call. Its first attempt can be marked in the same batch. */
@@ -135,7 +134,7 @@ final class Outcomes {
   static boolean isListed(CallQueue queue, Call call) {
     return queue == CallQueue.FAILING
         || queue == CallQueue.PARKED
-        || call.history().failures() >= STALLED_FAILURES;
+        || call.stats().failures() >= STALLED_FAILURES;
   }
 
   /**
@@ -156,8 +155,7 @@ final class Outcomes {
       giveUp(calls, call, listener);
       return FOR_GOOD;
     }
-    long wait =
-        Math.max(leastWait, context.time.backOff(call.history().failures(), flight.policy()));
+    long wait = Math.max(leastWait, context.time.backOff(call.stats().failures(), flight.policy()));
     long due = context.time.after(wait);
     Queued next = askedWait > 0 ? askedWaits.begin(call, askedWait, due) : new Queued(call, due);
     awaitRetry(calls, next, stalled, listener);
@@ -200,16 +198,16 @@ final class Outcomes {
     Call call = next.call();
     long due = next.due();
     if (stalled) {
-      list(calls, CallQueue.FAILING, due, call, call.history().lastFailure(), listener);
+      list(calls, CallQueue.FAILING, due, call, call.stats().lastFailure(), listener);
     } else {
       queue(calls, due, call, listener);
     }
   }
 
   static boolean hasNoAttemptLeft(Call call, Retry policy) {
-    History history = call.history();
+    AttemptStats stats = call.stats();
     return hasLastAttempt(call, policy)
-        && history.attempts() >= Math.max(policy.maxAttempts(), history.attemptsGranted());
+        && stats.attempts() >= Math.max(policy.maxAttempts(), stats.attemptsGranted());
   }
 
   static boolean hasLastAttempt(Call call, Retry policy) {
@@ -219,18 +217,18 @@ final class Outcomes {
   }
 
   void giveUp(ServiceQueue calls, Call call, Calls.Listener listener) {
-    History history = call.history();
+    AttemptStats stats = call.stats();
     String reason =
         "it gave up after %d attempt%s, and %s%s"
             .formatted(
-                history.attempts(),
-                history.attempts() == 1 ? "" : "s",
-                history.inDoubt()
+                stats.attempts(),
+                stats.attempts() == 1 ? "" : "s",
+                stats.inDoubt()
                     ? "its outcome is unknown"
                     : call.onlyReads() ? "has no answer" : "was never sent",
-                history.lastFailure().isEmpty() ? "" : ": " + history.lastFailure());
+                stats.lastFailure().isEmpty() ? "" : ": " + stats.lastFailure());
     list(calls, CallQueue.PARKED, FOR_GOOD, call, reason, listener);
-    if (history.attemptsGranted() == 0) { // Otherwise it has given up before, and said so.
+    if (stats.attemptsGranted() == 0) { // Otherwise it has given up before, and said so.
       listener.gaveUp(calls.name, call, reason);
     }
   }
@@ -276,7 +274,7 @@ final class Outcomes {
       ServiceQueue calls, Call call, boolean listed, String reason, Calls.Listener listener) {
     if (call.purpose() == Call.Purpose.ACTION && call.replyTo() == null) {
       ages.end(call);
-      Call refused = call.with(call.history().failed(reason).refused());
+      Call refused = call.with(call.stats().failed(reason).refused());
       String why = "it was refused, and has no callback to hear of it: " + reason;
       list(calls, CallQueue.PARKED, REFUSED_FOR_GOOD, refused, why, listener);
     } else {
@@ -314,14 +312,14 @@ final class Outcomes {
         StalledWork.Kind.CALL,
         call.idempotencyKey(),
         why,
-        call.history().failures(),
+        call.stats().failures(),
         row.bytes());
     listener.stalled(call, why);
     offerDrop(call, due, listener);
   }
 
   private static void offerDrop(Call call, long due, Calls.Listener listener) {
-    if (call.purpose() == Call.Purpose.STEP && call.history().mayBeDropped()) {
+    if (call.purpose() == Call.Purpose.STEP && call.stats().mayBeDropped()) {
       listener.unsent(call, due);
     }
   }

@@ -1,7 +1,7 @@
 package dev.skald.core.call;
 
 import dev.skald.api.Refusal;
-import dev.skald.core.call.outgoing.Trail;
+import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.pacing.BodyBudget;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +19,8 @@ final class PassedAttempt extends InFlightCall {
 
   /** {@code slot} is the call's, with the mark of that attempt. It has yet to be ended. */
   static PassedAttempt of(Home home, Throttle throttle, Slot slot, LateAnswer answer, long now) {
-    History marked = slot.call.history();
-    Call untried = slot.call.with(marked.dated(0).with(marked.trail().sending(List.of())));
+    AttemptStats marked = slot.call.stats();
+    Call untried = slot.call.with(marked.dated(0).with(marked.progress().sending(List.of())));
     Throttle.Choice choice =
         new Throttle.Choice(throttle, CallQueue.NEW, slot, untried, throttle.windowOf(untried));
     PassedAttempt attempt = new PassedAttempt(home, choice, answer, now - answer.tookMillis());
@@ -39,8 +39,8 @@ final class PassedAttempt extends InFlightCall {
   }
 
   @Override
-  Trail marked(Trail trail) {
-    return trail;
+  CallProgress marked(CallProgress progress) {
+    return progress;
   }
 
   @Override

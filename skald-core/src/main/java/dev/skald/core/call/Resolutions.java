@@ -51,11 +51,11 @@ final class Resolutions {
       @Nullable Boolean undone,
       @Nullable Integer afterAttempt,
       @Nullable Integer handOvers) {
-    Choice choice() throws Failure {
-      Choice unapplied =
+    OperatorChoice choice() throws Failure {
+      OperatorChoice unapplied =
           Boolean.TRUE.equals(newKey)
-              ? Choice.NEW_KEY
-              : Boolean.TRUE.equals(repeat) ? Choice.REPEAT : Choice.NOT_APPLIED;
+              ? OperatorChoice.NEW_KEY
+              : Boolean.TRUE.equals(repeat) ? OperatorChoice.REPEAT : OperatorChoice.NOT_APPLIED;
       if (applied && unapplied.makesAnotherCall()) {
         throw new Failure(ResultCode.INVALID, "only a call that was not applied can be repeated");
       }
@@ -64,9 +64,9 @@ final class Resolutions {
           throw new Failure(
               ResultCode.INVALID, "a call that was undone is neither applied nor repeated");
         }
-        return Choice.UNDONE;
+        return OperatorChoice.UNDONE;
       }
-      return applied ? Choice.APPLIED : unapplied;
+      return applied ? OperatorChoice.APPLIED : unapplied;
     }
   }
 
@@ -75,9 +75,9 @@ final class Resolutions {
    *
    * @param result what an applied call returned, as it is stored
    */
-  private record Resolution(Choice choice, byte[] result, int afterAttempt) {
+  private record Resolution(OperatorChoice choice, byte[] result, int afterAttempt) {
     boolean applied() {
-      return choice == Choice.APPLIED;
+      return choice == OperatorChoice.APPLIED;
     }
   }
 
@@ -166,7 +166,7 @@ final class Resolutions {
         calls,
         CallQueue.FAILING,
         0, // Ahead of every other failing call.
-        queue == CallQueue.PARKED ? call.with(call.history().grantedOneMore()) : call,
+        queue == CallQueue.PARKED ? call.with(call.stats().grantedOneMore()) : call,
         reasonOf(call, item),
         listener);
   }
@@ -222,7 +222,7 @@ final class Resolutions {
     StalledWork.Item item = listingOf(call);
     Key row = item == null ? null : new Key(item.work());
     if (row == null
-        || calls.get(row).history().trail().handOvers() != call.history().trail().handOvers()) {
+        || calls.get(row).stats().progress().handOvers() != call.stats().progress().handOvers()) {
       throw new Failure(
           ResultCode.CONFLICT, "nothing was recorded, since the call has gone on meanwhile");
     }
@@ -254,10 +254,10 @@ final class Resolutions {
 
   /** Whether an attempt may have been applied since the operator looked. */
   private static boolean isOutdated(Resolution resolution, Call call) {
-    History history = call.history();
+    AttemptStats stats = call.stats();
     return !resolution.applied()
-        && (history.inDoubt() || history.trail().earlierMayStand())
-        && resolution.afterAttempt != history.allAttempts();
+        && (stats.inDoubt() || stats.progress().earlierMayStand())
+        && resolution.afterAttempt != stats.allAttempts();
   }
 
   /**
@@ -272,7 +272,7 @@ final class Resolutions {
       calls.remove(row);
       outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
     }
-    int last = call.history().allAttempts();
+    int last = call.stats().allAttempts();
     return Response.problem(
         ResultCode.CONFLICT,
         "nothing was recorded, since an attempt may have been applied after you looked. The call is stopped for at least %d minutes: look the key up again, and then resolve it with --after-attempt %d"
@@ -291,10 +291,10 @@ final class Resolutions {
    */
   private void requireNoEarlierSender(ServiceQueue calls, Key row) throws Failure {
     Call call = calls.get(row);
-    History history = call.history();
+    AttemptStats stats = call.stats();
     int ours = calls.isTaken(row) ? 1 : 0;
-    boolean allSeenToEnd = history.attempts() == history.failures() + ours && !history.leftOpen();
-    if ((!history.inDoubt() || allSeenToEnd) && inquiries.suspects(call).isEmpty()) {
+    boolean allSeenToEnd = stats.attempts() == stats.failures() + ours && !stats.leftOpen();
+    if ((!stats.inDoubt() || allSeenToEnd) && inquiries.suspects(call).isEmpty()) {
       return;
     }
     long left =
@@ -334,8 +334,10 @@ final class Resolutions {
     Resolution settled =
         ending instanceof Ending.Applied applied
             ? new Resolution(
-                Choice.APPLIED, Choice.needsResult(call) ? applied.result() : Bytes.EMPTY, 0)
-            : new Resolution(Choice.NOT_APPLIED, Bytes.EMPTY, 0);
+                OperatorChoice.APPLIED,
+                OperatorChoice.needsResult(call) ? applied.result() : Bytes.EMPTY,
+                0)
+            : new Resolution(OperatorChoice.NOT_APPLIED, Bytes.EMPTY, 0);
     for (Waiter waiter : waiters) {
       StalledWork.Item item = listingOf(call);
       if (item != null) {
@@ -393,17 +395,17 @@ final class Resolutions {
     // The code that reads a result is the service's, so the owner's quarantine does not bar it.
     Address reader = new Address("service", calls.name);
     Finding finding = context.user.parse(reader, FINDING, body, Request.MAX_BODY).value();
-    if (finding.handOvers() != null && finding.handOvers() != call.history().trail().handOvers()) {
+    if (finding.handOvers() != null && finding.handOvers() != call.stats().progress().handOvers()) {
       throw new Failure(
           ResultCode.CONFLICT,
           "nothing was recorded, since the call has gone on to another action after you looked");
     }
-    Choice choice = finding.choice();
+    OperatorChoice choice = finding.choice();
     String obstacle = choice.whyNot(context, calls.name, call, listener);
     if (obstacle != null) {
       throw new Failure(ResultCode.CONFLICT, obstacle);
     }
-    if (choice != Choice.APPLIED || !Choice.needsResult(call)) {
+    if (choice != OperatorChoice.APPLIED || !OperatorChoice.needsResult(call)) {
       return new Resolution(choice, Bytes.EMPTY, requireNonNullElse(finding.afterAttempt(), 0));
     }
     Codec<Object> codec = calls.codeOf(call).model().resultCodec();
@@ -428,17 +430,17 @@ final class Resolutions {
    * The service may count a key's life from when it first saw it. So a key that it may still have
    * keeps its date, and the call stops again before that key is forgotten.
    */
-  private History historyOfRepeat(ServiceQueue calls, Call call, Choice choice) {
-    History history = call.history();
-    if (choice == Choice.NEW_KEY) {
-      return history.underNewKey();
+  private AttemptStats historyOfRepeat(ServiceQueue calls, Call call, OperatorChoice choice) {
+    AttemptStats stats = call.stats();
+    if (choice == OperatorChoice.NEW_KEY) {
+      return stats.underNewKey();
     }
-    boolean remembered = Choice.failedInDoubt(call) && !ages.mayBeForgotten(calls, call);
-    return history.afresh().dated(remembered ? history.firstAt() : 0);
+    boolean remembered = OperatorChoice.failedInDoubt(call) && !ages.mayBeForgotten(calls, call);
+    return stats.afresh().dated(remembered ? stats.firstAt() : 0);
   }
 
   private static long keySeenAt(Call call) {
-    return call.history().inDoubt() ? call.history().firstAt() : call.id().seenAt();
+    return call.stats().inDoubt() ? call.stats().firstAt() : call.id().seenAt();
   }
 
   private void record(ServiceQueue calls, Key row, Resolution resolution, Calls.Listener listener) {
@@ -456,7 +458,7 @@ final class Resolutions {
           context.passed(),
           repeat.foundNotApplied(
               context.restores,
-              resolution.choice == Choice.NEW_KEY ? 0 : keySeenAt(call),
+              resolution.choice == OperatorChoice.NEW_KEY ? 0 : keySeenAt(call),
               context.passed()),
           listener);
     } else {

@@ -2,7 +2,7 @@ package dev.skald.core.call;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.core.call.outgoing.Trail;
+import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.context.Context;
 import dev.skald.core.environment.Environment;
@@ -17,9 +17,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a call's {@linkplain Trail#runners earlier leaders} whether its blocking code still runs
- * there. Such code has no sure end, and a silent node may only be paused or cut off, so nothing but
- * a node's own word, or its removal, shows that the code has stopped.
+ * Asks a call's {@linkplain CallProgress#runners earlier leaders} whether its blocking code still
+ * runs there. Such code has no sure end, and a silent node may only be paused or cut off, so
+ * nothing but a node's own word, or its removal, shows that the code has stopped.
  */
 public final class RunnerInquiries {
   private static final long PATIENCE_MILLIS = 2000;
@@ -52,7 +52,7 @@ public final class RunnerInquiries {
 
   /** The other nodes that may still be running the call's code. */
   SortedSet<Integer> suspects(Call call) {
-    SortedSet<Integer> nodes = new TreeSet<>(call.history().trail().runners());
+    SortedSet<Integer> nodes = new TreeSet<>(call.stats().progress().runners());
     nodes.removeIf(node -> node == context.env.node() || nameOf(node) == null);
     return nodes;
   }

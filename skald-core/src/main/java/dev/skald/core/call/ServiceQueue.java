@@ -124,7 +124,7 @@ final class ServiceQueue implements Row {
       return line(kind.ordinal());
     }
     int id = CallLine.idOf(kind, action, call.purpose() == Call.Purpose.UNDO);
-    return line(kind == CallQueue.FAILING && isChronic(call.history()) ? CallLine.chronic(id) : id);
+    return line(kind == CallQueue.FAILING && isChronic(call.stats()) ? CallLine.chronic(id) : id);
   }
 
   /** See {@link CallLine#number}. */
@@ -134,9 +134,9 @@ final class ServiceQueue implements Row {
   }
 
   /** A call that has never reached its service has no date, so its failures must tell. */
-  private boolean isChronic(History history) {
-    return history.failures() >= CHRONIC_FAILURES
-        || (history.inDoubt() && context.passed() - history.firstAt() >= CHRONIC_MILLIS);
+  private boolean isChronic(AttemptStats stats) {
+    return stats.failures() >= CHRONIC_FAILURES
+        || (stats.inDoubt() && context.passed() - stats.firstAt() >= CHRONIC_MILLIS);
   }
 
   /** That queue's lines. The caller may reorder them. */
@@ -267,7 +267,7 @@ final class ServiceQueue implements Row {
 
   private @Nullable Slot ifUnsent(Slot slot) {
     Call call = slot.call.onlyReads() ? slot.call : get(slot); // A marked read may be in flight.
-    return call.history().mayBeDropped() ? slot : null;
+    return call.stats().mayBeDropped() ? slot : null;
   }
 
   Slot slotOf(Key row) {

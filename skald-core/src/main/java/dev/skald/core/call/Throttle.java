@@ -355,9 +355,7 @@ final class Throttle {
           break;
         }
         long left = millisLeft.applyAsLong(call);
-        if (left > 0
-            || call.history().mayBeDropped()
-            || Outcomes.isListed(CallQueue.RETRIES, call)) {
+        if (left > 0 || call.stats().mayBeDropped() || Outcomes.isListed(CallQueue.RETRIES, call)) {
           long toBegin = Math.max(1, left - (long) windowOf(line).usualMillis());
           least = left > 0 ? Math.min(least, toBegin) : least;
           break;

@@ -10,7 +10,7 @@ import dev.skald.model.wire.Output;
  *
  * @param end where the hashes that the channel carries end, or {@link #UNSTATED}. It shows a
  *     receiver that it has lost a split, since each half's parcels are numbered apart.
- * @param patient whether its receipt may {@linkplain Patience linger}
+ * @param patient whether its receipt may {@linkplain PiggybackWaits linger}
  */
 public record Addressee(Lane lane, int end, boolean patient) {
   /** No range ends later. */

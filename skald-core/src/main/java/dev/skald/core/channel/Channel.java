@@ -59,7 +59,9 @@ final class Channel {
   /** Since when committed parcels have been waiting to go along with one that is due. */
   private long lingeringSince;
 
-  /** Those before this one need a prompt receipt. Any later ones are {@link Patience patient}. */
+  /**
+   * Those before this one need a prompt receipt. Any later ones are {@link PiggybackWaits patient}.
+   */
   private long prompt;
 
   /** Those before this one may hold an undo, or hold one up. */
@@ -185,7 +187,9 @@ final class Channel {
   }
 
   private boolean mayBePatient() {
-    return !circular && backlog.bytes <= Patience.MOST_BYTES && context.rows.writes(Format.V6);
+    return !circular
+        && backlog.bytes <= PiggybackWaits.MOST_BYTES
+        && context.rows.writes(Format.V6);
   }
 
   private void needReceiptBefore(long number) {
@@ -417,7 +421,7 @@ final class Channel {
 
   /** Says, once, that its releases have waited long enough for a parcel that is due. */
   boolean takeLingered(long now) {
-    boolean over = due < committed && now - lingeringSince >= Patience.RELEASE_MILLIS;
+    boolean over = due < committed && now - lingeringSince >= PiggybackWaits.RELEASE_MILLIS;
     lingeringSince = over ? now : lingeringSince;
     return over;
   }
@@ -446,7 +450,7 @@ final class Channel {
 
   private boolean overdue(long now) {
     if (!circular && !awaitingReceipt) {
-      return now - heardAt >= Patience.SENDER_MILLIS;
+      return now - heardAt >= PiggybackWaits.SENDER_MILLIS;
     }
     return circular
         ? now - Math.max(heardAt, rewoundAt) >= OWN_RESEND_MILLIS

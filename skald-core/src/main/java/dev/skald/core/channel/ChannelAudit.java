@@ -1,6 +1,6 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.context.Lineage;
+import dev.skald.core.context.LastLedHistory;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class ChannelAudit {
 
   /** Passes over a shard that may have lost commits, whose numbers need not agree. */
   public void add(int shard, Rows rows) {
-    if (new Lineage(rows).era() > 0) {
+    if (new LastLedHistory(rows).era() > 0) {
       return;
     }
     marks.put(shard, rows.replay(Resident.Kind.INBOX_MARKS, Marks::new));

@@ -86,7 +86,8 @@ public final class Inbox {
     int unconfirmedBytes;
 
     /**
-     * The parcels before this one need a prompt receipt. Later ones are {@link Patience patient}.
+     * The parcels before this one need a prompt receipt. Later ones are {@link PiggybackWaits
+     * patient}.
      */
     long prompt;
 
@@ -240,7 +241,7 @@ public final class Inbox {
 
   /** As {@link #closeWhile}, for a split of which only the sender knows so far. */
   private boolean isForHalfOfLostSplit(int sender, Addressee addressee) {
-    boolean lost = addressee.end() < context.shard.end() && context.lineage.era() > 0;
+    boolean lost = addressee.end() < context.shard.end() && context.lastLed.era() > 0;
     if (lost && !warnedOfSplit && !awaitsSplit.getAsBoolean()) {
       warnedOfSplit = true;
       LOG.warn(
@@ -299,7 +300,7 @@ public final class Inbox {
       long reused = restarts.firstReusedAfter(mark.era);
       moveMark(source, era, Math.min(mark.handled, reused), mark.handled < reused);
     }
-    if (confirmed > source.expected && context.lineage.era() > 0) {
+    if (confirmed > source.expected && context.lastLed.era() > 0) {
       moveMark(source, mark.era, confirmed, false);
     }
     return era == mark.era;
@@ -679,7 +680,7 @@ public final class Inbox {
   private void linger(Source source) {
     if (!context.batch.flowing()) {
       source.receiptDue = source.owedSince + TICKS_OWED;
-    } else if (ticks - source.owedSince == Patience.RECEIPT_TICKS) {
+    } else if (ticks - source.owedSince == PiggybackWaits.RECEIPT_TICKS) {
       context.batch.alongside(() -> sendReceipt(source));
     }
   }

@@ -122,7 +122,7 @@ public final class Outbox {
   }
 
   private Channel open(Backlog backlog, long committed) {
-    int era = context.lineage.era();
+    int era = context.lastLed.era();
     if (backlog.spec.restarts().era() < era) {
       backlogs.define(backlog.slot, backlog.spec.restarted(era, backlog.next));
     }

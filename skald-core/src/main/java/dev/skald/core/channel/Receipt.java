@@ -17,8 +17,8 @@ import dev.skald.model.wire.Output;
  * @param delayMillis the longest that a parcel took from its arrival, since the last receipt
  * @param queued whether it holds parcels that it has yet to handle
  * @param replies {@code handled} counts only once this many of the parcels that it has sent back on
- *     the urgent lane have been handled. It is 0 unless some of those are {@linkplain Patience
- *     patient}.
+ *     the urgent lane have been handled. It is 0 unless some of those are {@linkplain
+ *     PiggybackWaits patient}.
  */
 public record Receipt(
     int destination,

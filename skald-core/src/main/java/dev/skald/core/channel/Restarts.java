@@ -1,6 +1,6 @@
 package dev.skald.core.channel;
 
-import dev.skald.core.context.Lineage;
+import dev.skald.core.context.LastLedHistory;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * Where a channel's numbers may have been used before. A sender that has lost commits gives its new
  * parcels the numbers of lost ones, which the receiver would take for repeats. So each parcel says
- * at which number each of its sender's {@linkplain Lineage#era eras} began.
+ * at which number each of its sender's {@linkplain LastLedHistory#era eras} began.
  */
 public record Restarts(List<Restart> all) {
   public static final Restarts NONE = new Restarts(List.of());

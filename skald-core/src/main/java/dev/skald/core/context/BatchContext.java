@@ -50,7 +50,7 @@ public sealed class BatchContext permits TurnContext {
   public final StalledWork stalledWork;
   public final Cuts cuts;
   public final CutWait cutWait;
-  public final Lineage lineage;
+  public final LastLedHistory lastLed;
   public final Names names;
   public final Restores restores;
 
@@ -119,10 +119,10 @@ public sealed class BatchContext permits TurnContext {
         new GapKeeper(
             rows, time, shard.nodes().size() > 1, state.dates(), retentionMillis.getAsLong());
     restores = new Restores(rows);
-    lineage = new Lineage(rows);
+    lastLed = new LastLedHistory(rows);
     history = replica.history();
     History atElection = history.get();
-    if (lineage.elected(atElection)) {
+    if (lastLed.elected(atElection)) {
       // Before Names can make a secret, since the one that calls had used may be lost too.
       restores.beginAlone(Math.max(state.time(), lastSeen.time()), atElection.depth());
     }
@@ -134,7 +134,7 @@ public sealed class BatchContext permits TurnContext {
 
   /** Notes any new history, which this shard has then entered with no loss of its own. */
   public final void followHistory() {
-    if (lineage.servesIn(history.get())) {
+    if (lastLed.servesIn(history.get())) {
       restores.allowForOthers(now());
     }
   }

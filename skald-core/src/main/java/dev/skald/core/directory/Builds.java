@@ -97,7 +97,7 @@ public final class Builds {
       }
     }
     // Nodes may hold agreements that this shard has lost, and take only later revisions.
-    long least = (long) context.lineage.era() << Integer.SIZE;
+    long least = (long) context.lastLed.era() << Integer.SIZE;
     if (agreement.revision() < least) {
       agree(agreement.revised(least, agreement.placements(), agreement.routes()));
     }

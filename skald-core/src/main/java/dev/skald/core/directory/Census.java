@@ -34,7 +34,7 @@ final class Census {
 
   private final Map<Integer, Integer> cutOff = new HashMap<>();
 
-  /** See {@link Reprieves}. */
+  /** See {@link RebuildDelays}. */
   private final Map<Integer, Long> reprievedUntil = new HashMap<>();
 
   private boolean outage;

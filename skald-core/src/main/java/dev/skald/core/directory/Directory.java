@@ -67,9 +67,9 @@ public final class Directory {
   private final Builds builds;
   private final Census census;
   private final Silences silences;
-  private final Reprieves reprieves;
+  private final RebuildDelays rebuildDelays;
   private final Redundancy redundancy;
-  private final Setbacks setbacks = new Setbacks();
+  private final StuckOrders stuckOrders = new StuckOrders();
   private final Map<Integer, Long> neededAt = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
   private final Map<Integer, Order> orders = new TreeMap<>();
@@ -87,7 +87,7 @@ public final class Directory {
     census =
         new Census(context.loop, context.env.run(), context.env.growth().rebuildAfter().toMillis());
     silences = new Silences(context, census);
-    reprieves = new Reprieves(context, census);
+    rebuildDelays = new RebuildDelays(context, census);
     redundancy = new Redundancy(context, metadata, census);
     calledAt = plannedAt = context.loop.millis();
     loads = new Loads(Weights.storedIn(context.rows), plannedAt);
@@ -95,7 +95,7 @@ public final class Directory {
     rebalancer =
         new Rebalancer(
             context.env.growth().shardsPerNode(),
-            Intent.storedIn(context.rows),
+            PendingMoves.storedIn(context.rows),
             context.loop::nanos,
             speeds::busy);
     if (metadata.nodes().isEmpty() && context.shard.nodes().size() > 1) {
@@ -125,7 +125,7 @@ public final class Directory {
     for (int i = 0; i < Math.min(heartbeat.led().size(), heartbeat.groups().size()); i++) {
       Order order = orders.get(heartbeat.led().get(i).id());
       if (order != null && heartbeat.groups().get(i).copying()) {
-        setbacks.advanced(order);
+        stuckOrders.advanced(order);
       }
     }
     for (int i = 0; i < Math.min(heartbeat.led().size(), heartbeat.loads().size()); i++) {
@@ -155,7 +155,7 @@ public final class Directory {
    * A newcomer that can't lead yet would only take shards from nodes that can, and they would
    * gather on the rest. So it waits, unless a missing copy may need it.
    */
-  private boolean isLeftToTrain(NodeSpec node, @Nullable Pace pace) {
+  private boolean isLeftToTrain(NodeSpec node, @Nullable NodeSpeed pace) {
     return node.state() == State.JOINING
         && !node.router()
         && pace != null
@@ -307,8 +307,8 @@ public final class Directory {
     long now = context.loop.millis();
     if (now - plannedAt >= PLAN_MILLIS || rebalancer.think()) {
       plannedAt = now;
-      setbacks.stalled(orders.values(), now).forEach(order -> giveUp(order, now));
-      if (context.lineage.era() > 0 && !metadata.nodes().isEmpty()) {
+      stuckOrders.stalled(orders.values(), now).forEach(order -> giveUp(order, now));
+      if (context.lastLed.era() > 0 && !metadata.nodes().isEmpty()) {
         metadata.recoverNodes();
       }
       ClusterState state = state();
@@ -317,7 +317,8 @@ public final class Directory {
         plan(state);
         if (census.ready() && context.rows.writes(Format.V6)) {
           speeds
-              .review(state, rebalancer.intent().copysets(), orders.values(), now, context::now)
+              .review(
+                  state, rebalancer.pendingMoves().copysets(), orders.values(), now, context::now)
               .forEach(metadata::put);
         }
         if (loads.review(state, now)) {
@@ -337,10 +338,11 @@ public final class Directory {
     LOG.warn(
         "{} has got nowhere for {} s, and is given up for now.",
         order,
-        Setbacks.PATIENCE_MILLIS / 1000);
+        StuckOrders.PATIENCE_MILLIS / 1000);
     orders.remove(order.shard());
     ShardSpec shard = context.env.topology().shardOf(order.shard());
-    setbacks.giveUp(order, order.nodes().stream().filter(node -> !shard.isOn(node)).toList(), now);
+    stuckOrders.giveUp(
+        order, order.nodes().stream().filter(node -> !shard.isOn(node)).toList(), now);
   }
 
   /**
@@ -368,7 +370,7 @@ public final class Directory {
 
   private ClusterState state() {
     ClusterState state = survey();
-    return reprieves.review(state) ? survey() : state;
+    return rebuildDelays.review(state) ? survey() : state;
   }
 
   private ClusterState survey() {
@@ -390,8 +392,8 @@ public final class Directory {
         census.led(),
         loads.planned(),
         census.cutOff(),
-        setbacks.givenUp(),
-        setbacks.passedOver(),
+        stuckOrders.givenUp(),
+        stuckOrders.passedOver(),
         redundancy.copies());
   }
 
@@ -404,7 +406,7 @@ public final class Directory {
       return;
     }
     orders.values().removeIf(order -> !state.allows(order));
-    Intent before = rebalancer.intent();
+    PendingMoves before = rebalancer.pendingMoves();
     for (Order order : rebalancer.next(state, orders)) {
       orders.put(order.shard(), order);
       tell(
@@ -414,8 +416,8 @@ public final class Directory {
           List.of(order),
           BuildReport.Reply.NOTHING);
     }
-    if (!rebalancer.intent().equals(before)) {
-      context.rows.put(Intent.KEY, rebalancer.intent());
+    if (!rebalancer.pendingMoves().equals(before)) {
+      context.rows.put(PendingMoves.KEY, rebalancer.pendingMoves());
     }
   }
 

@@ -58,7 +58,8 @@ public final class FirstPlacement {
   private static Plan plan(List<NodeSpec> nodes, Topology topology) {
     int each = topology.shards().size() / nodes.size();
     Plan plan =
-        new Plan(allWell(nodes, topology), Map.of(), Intent.NONE, each, Weights.EVEN, node -> 0);
+        new Plan(
+            allWell(nodes, topology), Map.of(), PendingMoves.NONE, each, Weights.EVEN, node -> 0);
     while (plan.step()) {}
     return plan;
   }

@@ -33,7 +33,7 @@ record Heartbeat(
     List<GroupReport> groups,
     long retentionMillis,
     byte[] vitals,
-    @Nullable Pace pace) {
+    @Nullable NodeSpeed pace) {
   static Heartbeat read(Input in) {
     return new Heartbeat(
         in.varlong(),
@@ -46,7 +46,7 @@ record Heartbeat(
         in.remaining() > 0 ? in.list(GroupReport::read) : List.of(),
         in.remaining() > 0 ? in.varlong() : 0,
         in.remaining() > 0 ? in.bytes() : Bytes.EMPTY,
-        in.remaining() > 0 ? Pace.read(in) : null);
+        in.remaining() > 0 ? NodeSpeed.read(in) : null);
   }
 
   byte[] toFrame() {

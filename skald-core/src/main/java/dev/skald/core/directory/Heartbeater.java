@@ -42,7 +42,7 @@ public final class Heartbeater {
     /** Each shard that the node leads, and that is not about to regroup, by id. */
     Map<Integer, Leadership> leaderships();
 
-    Pace pace();
+    NodeSpeed pace();
 
     void carryOut(Order order);
 

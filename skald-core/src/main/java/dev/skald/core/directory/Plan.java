@@ -51,7 +51,7 @@ final class Plan {
 
   private final ClusterState state;
   private final Map<Integer, Order> underWay;
-  private final Intent earlier;
+  private final PendingMoves earlier;
   private final Weights earlierWeights;
   private final boolean inherits;
   private final int shardsPerNode;
@@ -60,7 +60,7 @@ final class Plan {
   private final int leaders;
   private final Copysets copysets;
   private final Draft draft;
-  private final Guests guests;
+  private final GuestReplicas guests;
 
   /** Each is called until it returns false. */
   private final Deque<BooleanSupplier> steps = new ArrayDeque<>();
@@ -81,7 +81,7 @@ final class Plan {
   Plan(
       ClusterState state,
       Map<Integer, Order> underWay,
-      Intent earlier,
+      PendingMoves earlier,
       int shardsPerNode,
       @Nullable Weights earlierWeights,
       IntToDoubleFunction busy) {
@@ -102,7 +102,7 @@ final class Plan {
     copysets = new Copysets(state, earlier.copysets());
     // A node is meant to have a loop for each shard that it leads.
     draft = new Draft(state, members.size(), Math.max(1, shardsPerNode));
-    guests = new Guests(state, draft, copysets, members, busy);
+    guests = new GuestReplicas(state, draft, copysets, members, busy);
     splitsOn = new int[state.nodes().size()];
 
     once(this::weigh);
@@ -126,8 +126,8 @@ final class Plan {
   }
 
   /** Once it is done. A lone copyset is left out, since any other would allow the same places. */
-  Intent intent() {
-    return new Intent(copysets.all().size() > 1 ? copysets.all() : List.of(), destinations);
+  PendingMoves pendingMoves() {
+    return new PendingMoves(copysets.all().size() > 1 ? copysets.all() : List.of(), destinations);
   }
 
   /** Once it is done. Shards that lack a live copy, or are halfway to five, come first. */

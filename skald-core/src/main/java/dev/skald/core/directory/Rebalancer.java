@@ -29,13 +29,14 @@ final class Rebalancer {
   private final IntToDoubleFunction busy;
   private @Nullable Plan unfinished;
   private @Nullable Plan plan;
-  private Intent intent;
+  private PendingMoves pendingMoves;
   private List<Goal> goals = new ArrayList<>();
 
   /** {@code busy} gives the share of a node's time that is taken now. */
-  Rebalancer(int shardsPerNode, Intent intent, LongSupplier nanos, IntToDoubleFunction busy) {
+  Rebalancer(
+      int shardsPerNode, PendingMoves pendingMoves, LongSupplier nanos, IntToDoubleFunction busy) {
     this.busy = busy;
-    this.intent = intent;
+    this.pendingMoves = pendingMoves;
     this.shardsPerNode = shardsPerNode;
     this.nanos = nanos;
   }
@@ -57,7 +58,7 @@ final class Rebalancer {
           new Plan(
               state,
               Map.copyOf(underWay),
-              intent,
+              pendingMoves,
               shardsPerNode,
               plan == null ? null : plan.state().weights(),
               busy);
@@ -84,13 +85,13 @@ final class Rebalancer {
     plan = Objects.requireNonNull(unfinished);
     unfinished = null;
     goals = plan.goals();
-    intent = plan.intent();
+    pendingMoves = plan.pendingMoves();
     return pursue(state, underWay);
   }
 
   /** What the next plan starts from. */
-  Intent intent() {
-    return intent;
+  PendingMoves pendingMoves() {
+    return pendingMoves;
   }
 
   /** Whether its goals are those for the cluster as it now is. */

@@ -60,7 +60,7 @@ final class Speeds {
 
   /** What has been heard of one node. */
   private static final class Watch {
-    Pace pace;
+    NodeSpeed pace;
     List<ShardSpec> led = List.of();
     long heardAt;
     double busy;
@@ -79,7 +79,7 @@ final class Speeds {
 
     boolean outpacedAtRest;
 
-    Watch(Pace pace, long now) {
+    Watch(NodeSpeed pace, long now) {
       this.pace = pace;
       heardAt = now;
       busy = pace.load().busy();
@@ -96,7 +96,7 @@ final class Speeds {
   }
 
   /** Takes a heartbeat. */
-  void report(int node, Pace pace, List<ShardSpec> led, long now) {
+  void report(int node, NodeSpeed pace, List<ShardSpec> led, long now) {
     Watch watch = watches.computeIfAbsent(node, absent -> new Watch(pace, now));
     long step = Math.min(now - watch.heardAt, LONGEST_STEP_MILLIS);
     if (!led.equals(watch.led)) {
@@ -251,7 +251,7 @@ final class Speeds {
           && watch.pace.outpaced()
           && watch.pace.warm()
           && !watch.overworked
-          && leading[node] <= Guests.OVERLOAD) {
+          && leading[node] <= GuestReplicas.OVERLOAD) {
         rest(Set.of(node), 0); // Its partners found it slow first, and can't lead for it too.
       }
     }
@@ -314,7 +314,7 @@ final class Speeds {
       Set<Integer> resting = new TreeSet<>();
       watches.forEach(
           (node, watch) -> {
-            if (watch.behind >= BEHIND_MILLIS && leading[node] > Guests.OVERLOAD) {
+            if (watch.behind >= BEHIND_MILLIS && leading[node] > GuestReplicas.OVERLOAD) {
               watch.behind = 0;
               state.topology().shardsOn(node).stream()
                   .filter(shard -> shard.nodes().getFirst().equals(node))
@@ -324,12 +324,12 @@ final class Speeds {
             }
           });
       int before = state.halvings(List.copyOf(resting));
-      if (resting.isEmpty() || before >= Guests.MOST_HALVINGS) {
+      if (resting.isEmpty() || before >= GuestReplicas.MOST_HALVINGS) {
         return;
       }
       double room = AMPLY_BUSY / typical(watch -> watch.busy) - 1;
       int halvings = before + 1;
-      while (halvings < Guests.MOST_HALVINGS && room * (1 << halvings) < 1) {
+      while (halvings < GuestReplicas.MOST_HALVINGS && room * (1 << halvings) < 1) {
         halvings++;
       }
       for (int node : resting) {

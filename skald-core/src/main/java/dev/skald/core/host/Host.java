@@ -7,8 +7,8 @@ import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Heartbeater;
 import dev.skald.core.directory.Leadership;
+import dev.skald.core.directory.NodeSpeed;
 import dev.skald.core.directory.Order;
-import dev.skald.core.directory.Pace;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.environment.RejoinPacer;
 import dev.skald.core.environment.VitalsBoard;
@@ -119,8 +119,8 @@ public final class Host {
     boolean hadMap = map.found() || !storage.refilling();
     health = new NodeHealth(node, clusterMap, loops, hadMap, heartbeater::vouched);
     // An empty disk has nothing to lose, and its configuration may name no node that is left.
-    Strangers strangers =
-        new Strangers(
+    PeerFilter peerFilter =
+        new PeerFilter(
             clusterMap,
             map.found() ? map.credibleNodes(knownNodes) : Integer.MAX_VALUE,
             heartbeater::answered);
@@ -131,7 +131,8 @@ public final class Host {
           new ShardRunner(
               env, routed, storage, slot -> loopOf(slot) == loop, map::saved, new Children());
       workers.add(
-          new Worker(env, routed, i, routed.paths(), shards, health, heartbeater, strangers, gate));
+          new Worker(
+              env, routed, i, routed.paths(), shards, health, heartbeater, peerFilter, gate));
     }
   }
 
@@ -403,7 +404,7 @@ public final class Host {
     }
 
     @Override
-    public Pace pace() {
+    public NodeSpeed pace() {
       long[] turns = workers.stream().mapToLong(worker -> worker.shards().turns()).toArray();
       return meter.read(turns, env.load().now(), health.slow(), env.rejoinPacer().cold());
     }

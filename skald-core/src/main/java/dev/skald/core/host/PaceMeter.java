@@ -1,11 +1,11 @@
 package dev.skald.core.host;
 
-import dev.skald.core.directory.Pace;
+import dev.skald.core.directory.NodeSpeed;
 import dev.skald.core.port.Loop;
 import dev.skald.core.scheduler.Load;
 import java.util.Arrays;
 
-/** Turns the loops' counts into the {@link Pace} that a heartbeat carries. */
+/** Turns the loops' counts into the {@link NodeSpeed} that a heartbeat carries. */
 final class PaceMeter {
   /** Heartbeats may follow each other closely, and a shorter time holds too few turns. */
   private static final long LEAST_MILLIS = 500;
@@ -21,7 +21,7 @@ final class PaceMeter {
   }
 
   /** {@code turns} has what each loop has run since it started. */
-  Pace read(long[] turns, Load load, boolean outpaced, boolean training) {
+  NodeSpeed read(long[] turns, Load load, boolean outpaced, boolean training) {
     long elapsed = loop.millis() - countedAt;
     if (elapsed >= LEAST_MILLIS) {
       long[] earlier = Arrays.copyOf(before, turns.length);
@@ -33,6 +33,6 @@ final class PaceMeter {
       countedAt += elapsed;
     }
     boolean warm = Arrays.stream(turns).sum() >= loop.turnsToWarmUp();
-    return new Pace(load, rate, warm, outpaced, training);
+    return new NodeSpeed(load, rate, warm, outpaced, training);
   }
 }

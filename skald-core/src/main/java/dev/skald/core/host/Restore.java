@@ -8,7 +8,7 @@ import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
-import dev.skald.core.context.Lineage;
+import dev.skald.core.context.LastLedHistory;
 import dev.skald.core.directory.Builds;
 import dev.skald.core.directory.FirstPlacement;
 import dev.skald.core.directory.Sinks;
@@ -93,7 +93,7 @@ public final class Restore {
     restores.setHistory(history);
     changes.forEach(restores::noteChange);
     LastBuild.keepOnlyCode(rows);
-    new Lineage(rows).restored();
+    new LastLedHistory(rows).restored();
     Position last = state.position();
     state.apply(new Position(last.term(), last.index() + 1), rows.seal(state.time()));
     state.checkpointNow(index -> done.run());

@@ -2,7 +2,7 @@ package dev.skald.core.host;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.directory.Builds;
-import dev.skald.core.leader.Needs;
+import dev.skald.core.leader.CodeCensus;
 import dev.skald.core.legacy.Migration;
 import dev.skald.core.port.Store;
 import dev.skald.core.state.CommittedState;
@@ -42,7 +42,7 @@ public final class RestoreCheck {
     unreadable.addAll(Builds.agreementIn(rows).routes().lackedBy(build));
     changedCommands.addAll(history.commandsUnreadableBy(build.schema()));
     var unused = new Sweep(rows, state, shard); // Hides what a split has given away.
-    Needs.forEach(rows, needed::add);
+    CodeCensus.forEach(rows, needed::add);
   }
 
   /** Why the build could not read the shards so far, or finish their work, a sentence each. */

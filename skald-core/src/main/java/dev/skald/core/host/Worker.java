@@ -44,7 +44,7 @@ public final class Worker {
   /** It runs on the first loop, and the directory's frames come there. */
   private final Heartbeater heartbeater;
 
-  private final Strangers strangers;
+  private final PeerFilter peerFilter;
   private final HistoryGate gate;
 
   private @Nullable Gateway gateway;
@@ -59,10 +59,10 @@ public final class Worker {
       ShardRunner shards,
       NodeHealth health,
       Heartbeater heartbeater,
-      Strangers strangers,
+      PeerFilter peerFilter,
       HistoryGate gate) {
     this.gate = gate;
-    this.strangers = strangers;
+    this.peerFilter = peerFilter;
     this.heartbeater = heartbeater;
     this.env = env;
     this.loop = loop;
@@ -92,8 +92,8 @@ public final class Worker {
         return;
       }
       boolean ofThisHistory = node == env.node() || gate.admits(Frames.stampOf(frame));
-      if (!strangers.admits(node)) {
-        strangers.turnedAway(node, loop.millis());
+      if (!peerFilter.admits(node)) {
+        peerFilter.turnedAway(node, loop.millis());
       } else if (kind == Frames.Kind.GREETING) {
         greeted(node, in);
       } else if (ofThisHistory) {

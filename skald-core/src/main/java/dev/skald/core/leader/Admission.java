@@ -48,16 +48,17 @@ final class Admission {
   private final Budget.Account newMemory;
   private final Budget.Account controlMemory;
 
-  Admission(Context context, Dispatcher dispatcher, ObjectEngine objects, Stoppages stoppages) {
+  Admission(
+      Context context, Dispatcher dispatcher, ObjectEngine objects, UnreadableWork unreadableWork) {
     // The checkpoint size stands in for this replica's share of the node's memory.
     maxBytes = Math.clamp(2L * context.env.settings().checkpointBytes(), 4 << 20, 32 << 20);
     newMemory = context.account(Use.QUEUED_REQUESTS);
     controlMemory = context.account(Use.QUEUED_REQUESTS);
-    control = new RequestQueue(context, dispatcher, objects, stoppages, false, 0);
-    starts = new RequestQueue(context, dispatcher, objects, stoppages, true, COLD_STARTS);
-    statuses = new RequestQueue(context, dispatcher, objects, stoppages, true, 0);
-    calls = new RequestQueue(context, dispatcher, objects, stoppages, true, 0);
-    heavyCalls = new RequestQueue(context, dispatcher, objects, stoppages, true, 0);
+    control = new RequestQueue(context, dispatcher, objects, unreadableWork, false, 0);
+    starts = new RequestQueue(context, dispatcher, objects, unreadableWork, true, COLD_STARTS);
+    statuses = new RequestQueue(context, dispatcher, objects, unreadableWork, true, 0);
+    calls = new RequestQueue(context, dispatcher, objects, unreadableWork, true, 0);
+    heavyCalls = new RequestQueue(context, dispatcher, objects, unreadableWork, true, 0);
     all = List.of(control, starts, statuses, calls, heavyCalls);
   }
 

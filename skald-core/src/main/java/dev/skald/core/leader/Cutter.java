@@ -1,8 +1,8 @@
 package dev.skald.core.leader;
 
-import dev.skald.core.backup.Appointment;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.Cuts;
+import dev.skald.core.backup.ScheduledCut;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Context;
 import dev.skald.core.request.Request;
@@ -30,7 +30,7 @@ final class Cutter {
   private final CutHold hold;
   private final List<RequestFrames.Caller> unanswered = new ArrayList<>();
   private LongConsumer keep = number -> {};
-  private @Nullable Appointment appointment;
+  private @Nullable ScheduledCut scheduled;
   private Topology admitted;
 
   /** In format 5, the backup whose cut is in the sealed batch, or 0. */
@@ -40,7 +40,7 @@ final class Cutter {
     this.context = context;
     cuts = context.cuts;
     hold = new CutHold(context);
-    appointment = Appointment.in(context.rows);
+    scheduled = ScheduledCut.in(context.rows);
     beginWait(); // The last leader may have been waiting.
     admitted = context.env.clusterMap().founding();
     followMap();
@@ -74,8 +74,8 @@ final class Cutter {
   /** Call it once the clocks have been read. Says whether the open batch may take more turns. */
   boolean beginRound() {
     followMap();
-    if (appointment != null && context.now() >= appointment.cut()) {
-      cuts.reach(appointment.cut());
+    if (scheduled != null && context.now() >= scheduled.cut()) {
+      cuts.reach(scheduled.cut());
     }
     if (context.env.archive().isOpen() && context.rows.writes(Format.V6)) {
       cutEachSecond();
@@ -84,15 +84,15 @@ final class Cutter {
   }
 
   private void cutEachSecond() {
-    if (appointment == null) {
-      appointment = new Appointment(backups(), 0, here()).putIn(context.rows);
+    if (scheduled == null) {
+      scheduled = new ScheduledCut(backups(), 0, here()).putIn(context.rows);
     }
     // A fast clock's cut would reach every shard, and none could cut again until that time.
     cuts.reach(Cuts.secondOf(context.time.certain() ? context.now() : context.time.date()));
   }
 
   private void beginWait() {
-    context.cutWait.begin(cuts.latest(), appointment != null && appointment.cut() == cuts.latest());
+    context.cutWait.begin(cuts.latest(), scheduled != null && scheduled.cut() == cuts.latest());
   }
 
   void take(RequestFrames.Caller caller, Request.OfCut request) {
@@ -100,7 +100,7 @@ final class Cutter {
     switch (request) {
       case Request.Arm arm -> {
         if (arm.number() > backups() && arm.cut() > cuts.latest()) {
-          appointment = new Appointment(arm.number(), arm.cut(), null).putIn(context.rows);
+          scheduled = new ScheduledCut(arm.number(), arm.cut(), null).putIn(context.rows);
         }
         context.afterCommit(answer(caller, reached(backups(), here())));
       }
@@ -115,29 +115,29 @@ final class Cutter {
 
   /** Until the first appointment, cuts were counted, and each was a backup's. */
   private long backups() {
-    return appointment == null ? cuts.latest() : appointment.number();
+    return scheduled == null ? cuts.latest() : scheduled.number();
   }
 
-  private Appointment.Keeper here() {
+  private ScheduledCut.Keeper here() {
     List<Integer> members = Placement.get(context.rows, context.shard).nodes();
     List<Integer> nodes =
         Stream.concat(Stream.of(context.env.node()), members.stream()).distinct().toList();
-    return new Appointment.Keeper(context.shard.id(), context.shard.end(), nodes);
+    return new ScheduledCut.Keeper(context.shard.id(), context.shard.end(), nodes);
   }
 
   /** A cut that has no keeper yet is in the open batch, so this leader will keep it. */
-  private Appointment.Keeper keeperOf(long cut) {
-    Appointment.Keeper keeper =
-        appointment != null && appointment.cut() == cut ? appointment.keeper() : null;
+  private ScheduledCut.Keeper keeperOf(long cut) {
+    ScheduledCut.Keeper keeper =
+        scheduled != null && scheduled.cut() == cut ? scheduled.keeper() : null;
     return keeper == null ? here() : keeper;
   }
 
-  private Backup.Reached reached(long number, Appointment.Keeper at) {
+  private Backup.Reached reached(long number, ScheduledCut.Keeper at) {
     Backup.Times times = null;
     List<Integer> spares = null;
     if (context.rows.writes(Format.V6)) {
       context.time.readClocks();
-      long due = appointment == null ? 0 : appointment.cut();
+      long due = scheduled == null ? 0 : scheduled.cut();
       times = new Backup.Times(context.time.date(), cuts.latest(), due);
       spares = at.nodes().subList(1, at.nodes().size());
     }
@@ -163,15 +163,13 @@ final class Cutter {
 
   /** Whether the open batch ends in a backup's cut that is worth a short wait for the store. */
   boolean needsStore() {
-    return appointment != null
+    return scheduled != null
         && endsInBackup()
-        && context.time.reached() < appointment.cut() + STORE_WAIT_MILLIS;
+        && context.time.reached() < scheduled.cut() + STORE_WAIT_MILLIS;
   }
 
   private boolean endsInBackup() {
-    return appointment != null
-        && appointment.keeper() == null
-        && appointment.cut() <= cuts.latest();
+    return scheduled != null && scheduled.keeper() == null && scheduled.cut() <= cuts.latest();
   }
 
   /** Seals the open batch with {@code sealer}, and gives what that gave. */
@@ -180,9 +178,9 @@ final class Cutter {
       beginWait();
       if (hold.armed()) {
         toKeep = cuts.latest();
-      } else if (appointment != null && endsInBackup()) {
-        appointment =
-            new Appointment(appointment.number(), appointment.cut(), here()).putIn(context.rows);
+      } else if (scheduled != null && endsInBackup()) {
+        scheduled =
+            new ScheduledCut(scheduled.number(), scheduled.cut(), here()).putIn(context.rows);
       }
     }
     byte[] batch = sealer.get();

@@ -47,7 +47,7 @@ final class Dispatcher {
   private final RefusedMessages refused;
   private final @Nullable Directory directory;
   private final RepeatedCommands commands;
-  private final Stoppages stoppages;
+  private final UnreadableWork unreadableWork;
   private final EventLedger events;
   private final LostWrites lostWrites;
   final CallRelease callRelease;
@@ -65,8 +65,8 @@ final class Dispatcher {
       RefusedMessages refused,
       LostWrites lostWrites,
       @Nullable Directory directory,
-      Stoppages stoppages) {
-    this.stoppages = stoppages;
+      UnreadableWork unreadableWork) {
+    this.unreadableWork = unreadableWork;
     this.directory = directory;
     this.context = context;
     this.outbox = outbox;
@@ -213,7 +213,7 @@ final class Dispatcher {
       case Request.ReleaseCalls release -> answer.accept(callRelease.release(release));
       case Request.EndRecovery end -> answer.accept(callRelease.endRecovery(end));
       case Request.ListNeeds page ->
-          answer.accept(new Needs(context, calls, sagas, objects, outbox).page(page.cursor()));
+          answer.accept(new CodeCensus(context, calls, sagas, objects, outbox).page(page.cursor()));
       case Request.Find find ->
           answer.accept(find(find.hash(), find.search(), find.cursor(), pageSize(find)));
       case Request.ListRunning page ->
@@ -356,7 +356,7 @@ final class Dispatcher {
 
   private Response listStalled(Request.Paged request) throws Failure {
     return Scan.ofShardWith(
-        stoppages.describe(),
+        unreadableWork.describe(),
         context,
         Table.STALLED,
         request.cursor(),

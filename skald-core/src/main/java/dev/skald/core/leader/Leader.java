@@ -3,7 +3,7 @@ package dev.skald.core.leader;
 import dev.skald.core.call.AnswersAwaited;
 import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.call.Calls;
-import dev.skald.core.call.Survivors;
+import dev.skald.core.call.SurvivingAttempts;
 import dev.skald.core.channel.BadMessageException;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Inbox;
@@ -52,7 +52,7 @@ public final class Leader {
   private static final int CALLS = 0;
 
   private final Context context;
-  private final Stoppages stoppages;
+  private final UnreadableWork unreadableWork;
   private final Journal journal;
   private final Outbox outbox;
   private final Inbox inbox;
@@ -81,9 +81,9 @@ public final class Leader {
   private List<Runnable> awaitingCommit = List.of();
   private List<Runnable> committedOutputs = List.of();
 
-  public Leader(Context context, Stoppages stoppages) {
+  public Leader(Context context, UnreadableWork unreadableWork) {
     this.context = context;
-    this.stoppages = stoppages;
+    this.unreadableWork = unreadableWork;
     StoredPlacements.admit(context.catalog, context.rows);
     cutter = new Cutter(context);
     journal = new Journal(context);
@@ -114,14 +114,14 @@ public final class Leader {
             refused,
             lostWrites,
             directory,
-            stoppages);
+            unreadableWork);
     inbox.warmWith(dispatcher::warm);
     inbox.fetchSpilledWith(dispatcher::listSpilledRows);
-    admission = new Admission(context, dispatcher, objects, stoppages);
+    admission = new Admission(context, dispatcher, objects, unreadableWork);
     census = new StalledCensus(context);
     cleanup = new SplitCleanup(context, sagas);
     handler = this::handle;
-    inbox.onBlocked(stoppages::report, stoppages::clear);
+    inbox.onBlocked(unreadableWork::report, unreadableWork::clear);
     tasks =
         List.of(
             messages(WorkClass.URGENT, Lane.URGENT),
@@ -160,14 +160,14 @@ public final class Leader {
   }
 
   private Task task(WorkClass workClass, BooleanSupplier hasWork, Runnable work) {
-    return new LeaderTask(context, stoppages, ++lastTask, workClass, hasWork, work);
+    return new LeaderTask(context, unreadableWork, ++lastTask, workClass, hasWork, work);
   }
 
   private Task requests(WorkClass workClass, RequestQueue queue) {
     return new LeaderTask(
         context,
-        stoppages,
-        Stoppages.REQUESTS,
+        unreadableWork,
+        UnreadableWork.REQUESTS,
         workClass,
         queue::hasWork,
         () -> admission.drain(queue));
@@ -194,7 +194,7 @@ public final class Leader {
   private Task schedules() {
     BulkSender sender = bulkSender(objects::anyScheduleDue, objects::fireSchedules);
     return new LeaderTask(
-        context, stoppages, ++lastTask, WorkClass.BULK, sender::ready, sender::run) {
+        context, unreadableWork, ++lastTask, WorkClass.BULK, sender::ready, sender::run) {
       @Override
       public boolean overdue() {
         return objects.schedulesOverdue();
@@ -221,7 +221,7 @@ public final class Leader {
       if (to == null || !unreadable.isOwnRowOf(to)) {
         throw unreadable;
       }
-      stoppages.report(to, unreadable);
+      unreadableWork.report(to, unreadable);
       throw new BadMessageException("its receiver's row can't be read");
     }
   }
@@ -333,11 +333,11 @@ public final class Leader {
 
   private void dispatchCalls() {
     try {
-      if (!stoppages.rests(CALLS) && !lost.includeSplit() && !context.cutWait.lasts()) {
+      if (!unreadableWork.rests(CALLS) && !lost.includeSplit() && !context.cutWait.lasts()) {
         calls.dispatch(dispatcher.callOwners);
       }
     } catch (UnreadableRowException unreadable) {
-      stoppages.rest(CALLS);
+      unreadableWork.rest(CALLS);
       throw unreadable;
     }
   }
@@ -482,7 +482,7 @@ public final class Leader {
             .toList();
     return new Workload(
         sagas.counts().byType(),
-        Stream.concat(census.stalled().stream(), stoppages.count().stream()).toList(),
+        Stream.concat(census.stalled().stream(), unreadableWork.count().stream()).toList(),
         services,
         objects.reader().lateSchedulesMillis());
   }
@@ -526,7 +526,7 @@ public final class Leader {
   /**
    * Before {@link #close}, sets aside the outside calls that a hung turn has nothing to do with.
    */
-  public Survivors handOverCalls() {
+  public SurvivingAttempts handOverCalls() {
     return calls.handOver();
   }
 
@@ -543,7 +543,7 @@ public final class Leader {
     calls.await(answers);
   }
 
-  public void inherit(Survivors survivors) {
+  public void inherit(SurvivingAttempts survivors) {
     calls.inherit(survivors);
   }
 

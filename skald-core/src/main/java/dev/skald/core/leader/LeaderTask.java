@@ -11,12 +11,12 @@ class LeaderTask extends Task {
   private final Context context;
   private final BooleanSupplier hasWork;
   private final Runnable work;
-  private final Stoppages stoppages;
+  private final UnreadableWork unreadableWork;
   private final int number;
 
   LeaderTask(
       Context context,
-      Stoppages stoppages,
+      UnreadableWork unreadableWork,
       int number,
       WorkClass workClass,
       BooleanSupplier hasWork,
@@ -25,16 +25,18 @@ class LeaderTask extends Task {
     this.context = context;
     this.hasWork = hasWork;
     this.work = work;
-    this.stoppages = stoppages;
+    this.unreadableWork = unreadableWork;
     this.number = number;
   }
 
   @Override
   public boolean ready() {
     try {
-      return !stoppages.rests(number) && hasWork.getAsBoolean() && context.batch.takes(workClass());
+      return !unreadableWork.rests(number)
+          && hasWork.getAsBoolean()
+          && context.batch.takes(workClass());
     } catch (UnreadableRowException unreadable) {
-      stoppages.rest(number);
+      unreadableWork.rest(number);
       throw unreadable;
     }
   }
@@ -45,7 +47,7 @@ class LeaderTask extends Task {
     try {
       work.run();
     } catch (UnreadableRowException unreadable) {
-      stoppages.rest(number);
+      unreadableWork.rest(number);
       throw unreadable;
     }
     context.batch.charge();

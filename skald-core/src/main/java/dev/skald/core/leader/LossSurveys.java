@@ -5,7 +5,7 @@ import dev.skald.core.channel.Envelope.Surveyed.Part;
 import dev.skald.core.channel.Loss;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
-import dev.skald.core.journal.Dealings;
+import dev.skald.core.journal.CounterpartyScan;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.saga.SagaEngine;
@@ -86,8 +86,8 @@ final class LossSurveys {
 
   private final class Survey {
     private final Loss loss;
-    private final Dealings steps;
-    private final Dealings entries;
+    private final CounterpartyScan steps;
+    private final CounterpartyScan entries;
     private final Queue<Address> unread = new ArrayDeque<>();
     private final Set<Address> others = new HashSet<>();
     private Part part = Part.STEPS;
@@ -102,10 +102,11 @@ final class LossSurveys {
     Survey(Loss loss) {
       this.loss = loss;
       steps =
-          new Dealings(
+          new CounterpartyScan(
               context, journal, loss.since() - MARGIN_MILLIS, loss.until() + MARGIN_MILLIS);
       // A saga that went back may have lost its ending, which touches its steps of any age.
-      entries = new Dealings(context, journal, isOwn() ? 0 : loss.earliestDate(), loss.until());
+      entries =
+          new CounterpartyScan(context, journal, isOwn() ? 0 : loss.earliestDate(), loss.until());
     }
 
     /** Whether this shard is, or was split from, the one that had the loss. */

@@ -45,14 +45,14 @@ final class LostWrites {
     this.outbox = outbox;
     this.torn = torn;
     this.surveys = surveys;
-    if (context.lineage.wentBack()) {
+    if (context.lastLed.wentBack()) {
       record(lossAfter(context.restores.latest() - 1));
     } else if (context.rows.committedFormat() < SEARCH_FORMAT
-        && context.lineage.hasGoneBack()
+        && context.lastLed.hasGoneBack()
         && context.restores.recovering()) {
       list(lossAfter(context.restores.epoch()), NO_SEARCH);
     }
-    if (context.lineage.era() > 0) {
+    if (context.lastLed.era() > 0) {
       noteWhetherStepsAreAwaited();
     }
   }

@@ -162,7 +162,7 @@ final class RequestQueue {
 
   private final Dispatcher dispatcher;
   private final ObjectEngine objects;
-  private final Stoppages stoppages;
+  private final UnreadableWork unreadableWork;
   private final HeaviestObject heaviest = new HeaviestObject();
   private final ArrayDeque<Group> waiting = new ArrayDeque<>();
 
@@ -186,10 +186,10 @@ final class RequestQueue {
       Context context,
       Dispatcher dispatcher,
       ObjectEngine objects,
-      Stoppages stoppages,
+      UnreadableWork unreadableWork,
       boolean sheds,
       int warmUp) {
-    this.stoppages = stoppages;
+    this.unreadableWork = unreadableWork;
     this.objects = objects;
     this.context = context;
     this.dispatcher = dispatcher;
@@ -419,9 +419,9 @@ final class RequestQueue {
       dispatcher.run(request, group.caller.id(), response -> group.answer(position, response));
     } catch (UnreadableRowException unreadable) {
       if (address != null && unreadable.isOwnRowOf(address)) {
-        stoppages.report(address, unreadable);
+        unreadableWork.report(address, unreadable);
       } else if (!request.writes()) {
-        stoppages.report(unreadable);
+        unreadableWork.report(unreadable);
       } else {
         throw unreadable;
       }

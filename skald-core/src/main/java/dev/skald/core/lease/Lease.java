@@ -32,7 +32,7 @@ public final class Lease {
   private static final int REPORTS_AHEAD = 3;
 
   /** One shard's leader's share. */
-  public static final class Claim extends Line.Member {
+  public static final class Claim extends PermitQueue.Member {
     private final Loop loop;
     private final int shard;
     private int permits;
@@ -46,7 +46,7 @@ public final class Lease {
   private final Service<?> service;
   private final ServerLink server;
   private final List<Claim> claims = new ArrayList<>();
-  private final Line<Claim> line = new Line<>();
+  private final PermitQueue<Claim> line = new PermitQueue<>();
   private final Departures departures;
   private final Arrivals arrivals;
   private PermitReport reported;

@@ -1,12 +1,12 @@
 package dev.skald.core.legacy;
 
 import dev.skald.core.call.AskedWait;
+import dev.skald.core.call.AttemptStats;
 import dev.skald.core.call.Call;
-import dev.skald.core.call.History;
 import dev.skald.core.call.outgoing.BlockingWork;
+import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Scope;
-import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.identity.CallKey;
@@ -42,12 +42,12 @@ final class OldCalls implements Migration.Step {
     byte[] body = in.bytes();
     byte[] result = in.bytes();
     ReplyTo replyTo = OldMessages.readReplyTo(in);
-    History history = history(in, body);
+    AttemptStats stats = stats(in, body);
     String trace = in.remaining() == 0 ? "" : in.string();
     CallKey id = OldKeys.readKey(in, owner, key.nonce(), key.branch());
     boolean leftOpen = in.remaining() > 0 && in.bool();
     long mark = in.remaining() == 0 ? 0 : in.varlong();
-    boolean held = mark > 0 && history.attempts() == 0 && history.newKeys() == 0;
+    boolean held = mark > 0 && stats.attempts() == 0 && stats.newKeys() == 0;
     return new Call(
         owner,
         key,
@@ -57,28 +57,28 @@ final class OldCalls implements Migration.Step {
         result,
         replyTo,
         trace,
-        leftOpen ? history.withLeftOpen() : history,
+        leftOpen ? stats.withLeftOpen() : stats,
         held ? id.with(CallKey.Status.MAY_HAVE_ANOTHER) : id,
         mark == 0 ? 0 : OldKeys.DOUBTED,
         in.remaining() > 0 ? AskedWait.read(in) : null);
   }
 
-  private static History history(Input in, byte[] actionBody) {
+  private static AttemptStats stats(Input in, byte[] actionBody) {
     long firstAt = in.varlong();
     int failures = in.varint();
     if (in.remaining() == 0) { // Format 1 ends here.
       int attempts = firstAt == 0 ? 0 : failures + 1;
-      return new History(
-          firstAt, failures, attempts, 0, 0, "", trailOf(List.of(), firstAt), false, 0);
+      return new AttemptStats(
+          firstAt, failures, attempts, 0, 0, "", progressOf(List.of(), firstAt), false, 0);
     }
-    return new History(
+    return new AttemptStats(
         firstAt,
         failures,
         in.varint(),
         in.varint(),
         in.varint(),
         in.string(),
-        trailOf(in.list(item -> request(item, actionBody)), firstAt),
+        progressOf(in.list(item -> request(item, actionBody)), firstAt),
         false,
         0);
   }
@@ -109,8 +109,8 @@ final class OldCalls implements Migration.Step {
   }
 
   /** A call that is in doubt with no saved request may be so by its blocking work. */
-  private static Trail trailOf(List<SavedRequest> requests, long firstAt) {
-    return new Trail(
+  private static CallProgress progressOf(List<SavedRequest> requests, long firstAt) {
+    return new CallProgress(
         null,
         requests,
         List.of(),

@@ -34,7 +34,7 @@ import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.UnavailableCodeException;
 import dev.skald.model.deploy.Parts;
 import dev.skald.model.json.Codec;
-import dev.skald.model.value.Leftovers;
+import dev.skald.model.value.UnknownFields;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.wire.Bytes;
 import java.time.Instant;
@@ -57,7 +57,7 @@ final class BufferedTurn implements Turn<Object> {
   private final TurnContext context;
   private final Catalog catalog;
   private final ObjectRow object;
-  private final List<Effect> effects = new ArrayList<>(0);
+  private final List<TurnEffect> effects = new ArrayList<>(0);
   private final long now;
   private final boolean nowIsCertain;
   private final long offsetOfNow;
@@ -87,7 +87,7 @@ final class BufferedTurn implements Turn<Object> {
   private boolean dueAtMayDiffer;
 
   /** What a newer build had added to the state, and to the entries that this turn has read. */
-  private final Leftovers leftovers = new Leftovers();
+  private final UnknownFields unknownFields = new UnknownFields();
 
   BufferedTurn(TurnContext context, ObjectRow object, long now) {
     this.context = context;
@@ -122,15 +122,15 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   Object readState(ObjectModel model, int version, byte[] stored) {
-    return model.read(version, stored, leftovers);
+    return model.read(version, stored, unknownFields);
   }
 
   /** The turn's last write, since only then is it known that it would erase nothing. */
   byte[] writeState(ObjectModel model, Object state, int sizeBefore) {
-    return model.write(state, leftovers, sizeBefore);
+    return model.write(state, unknownFields, sizeBefore);
   }
 
-  List<Effect> effects() {
+  List<TurnEffect> effects() {
     return effects;
   }
 
@@ -212,7 +212,7 @@ final class BufferedTurn implements Turn<Object> {
     requireStaying(handler.part());
     Address to = address(handler.owner(), "An object's key", key);
     add(
-        new Effect.Post(
+        new TurnEffect.Post(
             new Envelope.Event(
                 object.address,
                 to,
@@ -229,7 +229,9 @@ final class BufferedTurn implements Turn<Object> {
   public void schedule(String name, Instant at, Event<Object> event) {
     // Rounded up, so that it is never early.
     long time = Math.max(0, at.plusNanos(999_999).toEpochMilli());
-    add(new Effect.SetSchedule(name, withEpoch(newSchedule(name, null, time, event)), null), name);
+    add(
+        new TurnEffect.SetSchedule(name, withEpoch(newSchedule(name, null, time, event)), null),
+        name);
   }
 
   @Override
@@ -247,7 +249,7 @@ final class BufferedTurn implements Turn<Object> {
             ? withEpoch(
                 schedule.forOccurrence(recurrence, Occurrences.first(recurrence, actsAt()), now))
             : null;
-    add(new Effect.SetSchedule(name, withEpoch(schedule), backdated), name);
+    add(new TurnEffect.SetSchedule(name, withEpoch(schedule), backdated), name);
   }
 
   private Schedule newSchedule(
@@ -266,7 +268,7 @@ final class BufferedTurn implements Turn<Object> {
   @Override
   public void cancel(String name) {
     Address.checkKey("A schedule's name", name);
-    add(new Effect.SetSchedule(name, null, null), name);
+    add(new TurnEffect.SetSchedule(name, null, null), name);
   }
 
   @Override
@@ -304,7 +306,7 @@ final class BufferedTurn implements Turn<Object> {
       Address.checkKey("A call's name", name);
     }
     byte[] body = encode(model.codec(), action);
-    add(new Effect.Invoke(model.service(), model.name(), name, body, replyTo, epoch), "");
+    add(new TurnEffect.Invoke(model.service(), model.name(), name, body, replyTo, epoch), "");
   }
 
   @Override
@@ -345,7 +347,7 @@ final class BufferedTurn implements Turn<Object> {
     }
     byte[] json = encode(() -> model.storeInput(input));
     Envelope start = new Envelope.Start(object.address, to, model.terms(), json, replyTo, epoch);
-    add(new Effect.Post(start, to), id);
+    add(new TurnEffect.Post(start, to), id);
   }
 
   @Override
@@ -368,7 +370,8 @@ final class BufferedTurn implements Turn<Object> {
     int version = plan.saga().version();
     Address to = address(saga.name(), "A saga's id", id);
     add(
-        new Effect.Post(new Envelope.Signal(object.address, to, version, name, json, replyTo), to),
+        new TurnEffect.Post(
+            new Envelope.Signal(object.address, to, version, name, json, replyTo), to),
         id);
   }
 
@@ -384,7 +387,7 @@ final class BufferedTurn implements Turn<Object> {
 
   private void cancelSaga(Saga<?, ?> saga, String id, @Nullable ReplyTo replyTo) {
     Address to = address(modelOf(saga).saga().name(), "A saga's id", id);
-    add(new Effect.Post(new Envelope.Cancel(object.address, to, replyTo), to), id);
+    add(new TurnEffect.Post(new Envelope.Cancel(object.address, to, replyTo), to), id);
   }
 
   private SagaModel modelOf(Saga<?, ?> saga) {
@@ -412,7 +415,7 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   private void setEntry(Keyed<?> collection, String key, byte @Nullable [] json) {
-    add(new Effect.SetEntry(collection.name(), key, json), key);
+    add(new TurnEffect.SetEntry(collection.name(), key, json), key);
     guard.vital(
         () -> {
           entries().set(entryKey(object, collection.name(), key), json);
@@ -483,7 +486,7 @@ final class BufferedTurn implements Turn<Object> {
     if (value == null) {
       return Optional.empty();
     }
-    Object entry = guard.vital(() -> catalog.codecOf(collection).fromStore(value, leftovers));
+    Object entry = guard.vital(() -> catalog.codecOf(collection).fromStore(value, unknownFields));
     return Optional.ofNullable(collection.valueType().cast(entry));
   }
 
@@ -534,7 +537,7 @@ final class BufferedTurn implements Turn<Object> {
     return json;
   }
 
-  private void add(Effect effect, String key) {
+  private void add(TurnEffect effect, String key) {
     guard.checkOpen();
     // A schedule's two rows each repeat both names, and replacing one deletes two more.
     effectBytes += 4L * (key.getBytes(UTF_8).length + object.address.size() + 8);

@@ -32,14 +32,14 @@ final class EventFloods {
   private int handled;
 
   /** An event's turn has been applied, with these effects. */
-  void handled(CodeName code, List<Effect> effects) {
+  void handled(CodeName code, List<TurnEffect> effects) {
     if (!watching) {
       return;
     }
     handled++;
     int messages = 0;
-    for (Effect effect : effects) {
-      if (effect instanceof Effect.Post post) {
+    for (TurnEffect effect : effects) {
+      if (effect instanceof TurnEffect.Post post) {
         messages++;
         if (post.envelope() instanceof Envelope.Event event) {
           receivers

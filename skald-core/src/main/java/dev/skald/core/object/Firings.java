@@ -295,8 +295,8 @@ final class Firings {
   }
 
   private boolean sendsToSlowReceiver(Turns.Done done) {
-    for (Effect effect : done.turn().effects()) {
-      if (effect instanceof Effect.Post post && outbox.isSlow(post.to(), Lane.EVENTS)) {
+    for (TurnEffect effect : done.turn().effects()) {
+      if (effect instanceof TurnEffect.Post post && outbox.isSlow(post.to(), Lane.EVENTS)) {
         return true;
       }
     }

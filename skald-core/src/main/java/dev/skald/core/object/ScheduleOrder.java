@@ -104,8 +104,8 @@ final class ScheduleOrder {
     }
     Due first = null;
     Set<String> cancelled = null;
-    for (Effect effect : turn.effects()) {
-      if (effect instanceof Effect.SetSchedule set && set.schedule() != null) {
+    for (TurnEffect effect : turn.effects()) {
+      if (effect instanceof TurnEffect.SetSchedule set && set.schedule() != null) {
         Timer timer = new Timer(object.address, object.life, set.name());
         Schedule stored = timer.equals(firing) ? null : schedules.get(timer);
         if (stored != null
@@ -126,8 +126,8 @@ final class ScheduleOrder {
 
   private static Set<String> cancelledBy(BufferedTurn turn) {
     Set<String> names = new HashSet<>();
-    for (Effect effect : turn.effects()) {
-      if (effect instanceof Effect.SetSchedule set && set.schedule() == null) {
+    for (TurnEffect effect : turn.effects()) {
+      if (effect instanceof TurnEffect.SetSchedule set && set.schedule() == null) {
         names.add(set.name());
       }
     }

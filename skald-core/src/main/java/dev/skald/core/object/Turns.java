@@ -219,8 +219,9 @@ final class Turns {
       }
     }
     boolean fansOut = fansOut(done);
-    for (Effect effect : done.turn().effects()) {
-      if (effect instanceof Effect.Post post && outbox.congested(post.to(), Lane.EVENTS, fansOut)) {
+    for (TurnEffect effect : done.turn().effects()) {
+      if (effect instanceof TurnEffect.Post post
+          && outbox.congested(post.to(), Lane.EVENTS, fansOut)) {
         return true;
       }
     }
@@ -228,9 +229,9 @@ final class Turns {
   }
 
   private static boolean fansOut(Done done) {
-    List<Effect> effects = done.turn().effects();
+    List<TurnEffect> effects = done.turn().effects();
     return effects.size() > MOST_LIVE_MESSAGES
-        && effects.stream().filter(Effect.Post.class::isInstance).count() > MOST_LIVE_MESSAGES;
+        && effects.stream().filter(TurnEffect.Post.class::isInstance).count() > MOST_LIVE_MESSAGES;
   }
 
   void apply(ObjectRow object, Done done, Entry entry) {
@@ -242,8 +243,8 @@ final class Turns {
     slow.changed(object.address);
     boolean deletes = done.turn().deletes();
     boolean fansOut = fansOut(done);
-    for (Effect effect : done.turn().effects()) {
-      if (!deletes || effect instanceof Effect.Post || effect instanceof Effect.Invoke) {
+    for (TurnEffect effect : done.turn().effects()) {
+      if (!deletes || effect instanceof TurnEffect.Post || effect instanceof TurnEffect.Invoke) {
         carryOut(object, effect, trace, fansOut, done.turn());
       }
     }
@@ -269,12 +270,12 @@ final class Turns {
   }
 
   private void carryOut(
-      ObjectRow object, Effect effect, String trace, boolean fansOut, BufferedTurn turn) {
+      ObjectRow object, TurnEffect effect, String trace, boolean fansOut, BufferedTurn turn) {
     switch (effect) {
-      case Effect.Post post -> outbox.post(post.envelope(), Lane.EVENTS, fansOut);
-      case Effect.Invoke invoke ->
+      case TurnEffect.Post post -> outbox.post(post.envelope(), Lane.EVENTS, fansOut);
+      case TurnEffect.Invoke invoke ->
           calls.add(invoke.service(), callOf(object.address, invoke).traced(trace), context.now());
-      case Effect.SetSchedule set -> {
+      case TurnEffect.SetSchedule set -> {
         boolean hadAny = beginLife(object);
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
         Schedule stored = hadAny ? schedules.get(timer) : null;
@@ -284,7 +285,7 @@ final class Turns {
             set.backdated() != null && stored != null && stored.occurrence() <= turn.time();
         schedules.set(timer, stored, backdates ? set.backdated() : set.schedule(), turn.actsAt());
       }
-      case Effect.SetEntry set -> {
+      case TurnEffect.SetEntry set -> {
         beginLife(object);
         Key key = BufferedTurn.entryKey(object, set.collection(), set.key());
         if (set.value() == null) {
@@ -296,7 +297,7 @@ final class Turns {
     }
   }
 
-  private Call callOf(Address object, Effect.Invoke invoke) {
+  private Call callOf(Address object, TurnEffect.Invoke invoke) {
     String name = invoke.name();
     CallKey id = context.keyIfRead(invoke.service(), invoke.action());
     if (id == null) {

@@ -45,7 +45,7 @@ public final class LostChanges {
   }
 
   public boolean includeSplit() {
-    return context.lineage.era() > 0 && inMap(context.shard.id()).end() < context.shard.end();
+    return context.lastLed.era() > 0 && inMap(context.shard.id()).end() < context.shard.end();
   }
 
   /** The lower half of the lost split, on the nodes that the shard now has. */
@@ -77,7 +77,7 @@ public final class LostChanges {
 
   /** Records any lost move into {@code group}, since orders name the map's epoch. */
   void recordMove(ShardSpec group) {
-    if (context.lineage.era() > 0 && !includeSplit()) {
+    if (context.lastLed.era() > 0 && !includeSplit()) {
       ShardSpec known = inMap(group.id());
       if (known.generation() == group.generation() && known.epoch() > recorded().epoch()) {
         Placement.put(context.rows, known);

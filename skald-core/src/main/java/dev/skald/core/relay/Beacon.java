@@ -29,7 +29,8 @@ sealed interface Beacon {
    * @param delayNanos how long it usually takes to answer the other routers, or 0
    * @param hosts those that have chosen it, if a router asked
    */
-  record Answer(long tick, Offer offer, long delayNanos, List<Integer> hosts) implements Beacon {}
+  record Answer(long tick, RouterStanding offer, long delayNanos, List<Integer> hosts)
+      implements Beacon {}
 
   /** What routers pass on to every node. It only saves time, and nobody repeats it. */
   sealed interface News extends Beacon {}
@@ -44,7 +45,11 @@ sealed interface Beacon {
     return switch (in.u8()) {
       case 0 -> new Ask(in.varlong(), in.bool(), in.varlong(), in.varlong());
       case 1 ->
-          new Answer(in.varlong(), in.oneOf(Offer.values()), in.varlong(), in.list(Input::varint));
+          new Answer(
+              in.varlong(),
+              in.oneOf(RouterStanding.values()),
+              in.varlong(),
+              in.list(Input::varint));
       case 2 -> new Lost(in.varint());
       case 3 -> new Leads(in.varint(), in.varint());
       default -> throw new MalformedException("a beacon is of no known kind");

@@ -33,7 +33,7 @@ final class RouterRouting extends Routing {
   private int knownNodes;
   private boolean changed;
   private boolean linked;
-  private Offer offer = Offer.CLOSED;
+  private RouterStanding offer = RouterStanding.CLOSED;
 
   /** The last tick at which it was open, or had a host. */
   private long usedAt = -RouterWatch.SILENT_TICKS;
@@ -46,18 +46,18 @@ final class RouterRouting extends Routing {
   }
 
   /** A router is not ready until its links to the other routers are open. */
-  void makeOffer(Offer most, Routers routers, long now) {
+  void makeOffer(RouterStanding most, Routers routers, long now) {
     linked |=
         routers.contains(self)
             && watches.values().stream().noneMatch(RouterWatch::unknown)
             && (now >= JOINING_TICKS || clusterMap.nodes().stream().noneMatch(this::isJoining));
-    Offer before = offer;
+    RouterStanding before = offer;
     offer =
         !routers.contains(self)
-            ? Offer.CLOSED
-            : most == Offer.READY && !linked ? Offer.STARTING : most;
+            ? RouterStanding.CLOSED
+            : most == RouterStanding.READY && !linked ? RouterStanding.STARTING : most;
     changed |= offer != before;
-    usedAt = offer != Offer.CLOSED || !hosts.isEmpty() ? now : usedAt;
+    usedAt = offer != RouterStanding.CLOSED || !hosts.isEmpty() ? now : usedAt;
   }
 
   private boolean isJoining(NodeSpec node) {
@@ -202,7 +202,10 @@ final class RouterRouting extends Routing {
         }
         beats.put(node, ask.beatNanos());
         boolean router = clusterMap.isRouter(node);
-        Offer made = offer == Offer.READY && !router && shedding.sheds(node) ? Offer.SLOW : offer;
+        RouterStanding made =
+            offer == RouterStanding.READY && !router && shedding.sheds(node)
+                ? RouterStanding.SLOW
+                : offer;
         List<Integer> told = router ? List.copyOf(hosts.keySet()) : List.of();
         beacons.send(node, new Beacon.Answer(ask.tick(), made, delayNanos, told));
       }

@@ -165,7 +165,9 @@ public final class RouterTier {
     if (routing instanceof RouterRouting router) {
       boolean open = willing && knowsNodes.getAsBoolean();
       router.makeOffer(
-          !open ? Offer.CLOSED : cold ? Offer.STARTING : Offer.READY, routes.routers(), ticks);
+          !open ? RouterStanding.CLOSED : cold ? RouterStanding.STARTING : RouterStanding.READY,
+          routes.routers(),
+          ticks);
       linked = router.linked();
       unused = router.unused(ticks);
       Shedding shedding = router.compare(nanos);

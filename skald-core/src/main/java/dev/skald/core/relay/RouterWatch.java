@@ -52,7 +52,7 @@ final class RouterWatch {
   private long timedAtNanos;
   private long roundTripNanos;
 
-  private Offer offer = Offer.READY;
+  private RouterStanding offer = RouterStanding.READY;
   private long reverseTripNanos;
   private long delayNanos;
   private List<Integer> hosts = List.of();
@@ -137,21 +137,21 @@ final class RouterWatch {
   }
 
   void connectionLost() {
-    offer = Offer.CLOSED;
+    offer = RouterStanding.CLOSED;
   }
 
   /** Returns whether its standing has changed. */
   boolean review(long now) {
     Standing before = standing;
-    if (offer == Offer.CLOSED || now - Math.max(heardAt, watchedSince) > GONE_TICKS) {
+    if (offer == RouterStanding.CLOSED || now - Math.max(heardAt, watchedSince) > GONE_TICKS) {
       standing = Standing.GONE;
     } else if (now - heardAt > SILENT_TICKS) {
       standing = Standing.SILENT;
-    } else if (offer == Offer.STARTING) {
+    } else if (offer == RouterStanding.STARTING) {
       standing = Standing.STARTING;
     } else if (now - answeredAsk > LATE_TICKS) {
       standing = Standing.LATE;
-    } else if (offer == Offer.SLOW) {
+    } else if (offer == RouterStanding.SLOW) {
       standing = Standing.SLOW;
     } else {
       standing = now - failedAt > RECOVERY_TICKS ? Standing.STEADY : Standing.RECOVERING;

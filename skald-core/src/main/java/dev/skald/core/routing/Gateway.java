@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An inquiry also finds a new leader. Requests that were lost or turned away are held until one
  * is answered, so that an election costs one frame a tick however many requests wait for it.
  *
- * <p>Once that {@link Search} has lasted too long, the shard's requests are refused at once, so
- * that they don't use up the connections that clients need for other shards.
+ * <p>Once that {@link LeaderSearch} has lasted too long, the shard's requests are refused at once,
+ * so that they don't use up the connections that clients need for other shards.
  *
  * <p>An inquiry also names the requests whose clients will wait no longer, and the leader answers
  * those at once. Only that answer frees a request, so this node's memory limit bounds the leader's.
@@ -72,7 +72,7 @@ public final class Gateway {
     final List<RequestGroup> held = new ArrayList<>(0);
 
     /** It is null while the shard is thought to have a leader. */
-    @Nullable Search search;
+    @Nullable LeaderSearch search;
 
     int openGroups;
     boolean inquiring;
@@ -172,11 +172,11 @@ public final class Gateway {
     if (groups.isEmpty()) {
       done.accept(Arrays.asList(responses));
     }
-    Pacer pacer = new Pacer(heldAnswers);
+    FanOutLimiter fanOut = new FanOutLimiter(heldAnswers);
     for (RequestGroup group : groups) {
       group.hurried = hurried;
       if (heldAnswers.mayExceedLimit(group.requests)) {
-        admitPaced(group, pacer);
+        admitPaced(group, fanOut);
       } else {
         admit(group, now);
       }
@@ -192,8 +192,8 @@ public final class Gateway {
   }
 
   /** A group that finds no room for its answers is refused before it has run. */
-  private void admitPaced(RequestGroup group, Pacer pacer) {
-    Pacer.Ticket ticket = pacer.newTicket(group);
+  private void admitPaced(RequestGroup group, FanOutLimiter fanOut) {
+    FanOutLimiter.Ticket ticket = fanOut.newTicket(group);
     RequestGroup paced = group.pacedBy(ticket, heldAnswers);
     ticket.await(
         () -> admit(paced, loop.millis()),
@@ -236,7 +236,7 @@ public final class Gateway {
 
   private boolean refusedForLackOfLeader(
       RequestGroup group, @Nullable Destination destination, long now) {
-    Search search = destination == null ? null : destination.search;
+    LeaderSearch search = destination == null ? null : destination.search;
     if (search == null || !search.failed) {
       return false;
     }
@@ -261,7 +261,7 @@ public final class Gateway {
     group.heldAt = loop.millis();
     Destination destination = destinationOf(group, group.heldAt);
     if (destination.search == null) {
-      destination.search = new Search(group.heldAt);
+      destination.search = new LeaderSearch(group.heldAt);
     }
     destination.search.wanted(group.heldAt);
     destination.held.add(group);
@@ -400,7 +400,7 @@ public final class Gateway {
     for (RequestGroup group : groups) {
       group.heldMillis += now - group.heldAt;
       if (timedOut(group, now)) {
-        fail(group, ResultCode.UNKNOWN, Search.NO_LEADER);
+        fail(group, ResultCode.UNKNOWN, LeaderSearch.NO_LEADER);
       } else if (group.ticket != null) {
         group.ticket.await(
             () -> resend(group, loop.millis()),
@@ -449,7 +449,7 @@ public final class Gateway {
       resumedAt = now;
       for (Destination destination : destinations.values()) {
         if (destination.search != null) {
-          destination.search = new Search(now); // No answer could be read in the pause.
+          destination.search = new LeaderSearch(now); // No answer could be read in the pause.
         }
       }
       staleUntil = pausedMillis >= retentionMillis ? now + BACKLOG_MILLIS : staleUntil;
@@ -463,7 +463,7 @@ public final class Gateway {
     }
     heldAnswers.reservations.tick(now);
     for (Destination destination : destinations.values()) {
-      Search search = destination.search;
+      LeaderSearch search = destination.search;
       if (search != null && search.asks(destination.inquiring, now)) {
         inquire(destination);
       }
@@ -553,7 +553,7 @@ public final class Gateway {
 
   /** Even a long wait ends soon if no leader will take it, but it outlasts a brief cut. */
   private void expireHeld(Destination destination, long now) {
-    Search search = destination.search;
+    LeaderSearch search = destination.search;
     if (search == null) {
       return;
     }

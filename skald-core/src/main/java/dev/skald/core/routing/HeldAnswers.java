@@ -71,12 +71,13 @@ final class HeldAnswers {
         expected += largest.getOrDefault(handlerOf(call), Request.MAX_BODY);
       }
     }
-    return Math.min(expected, limit / Pacer.PLACES);
+    return Math.min(expected, limit / FanOutLimiter.PLACES);
   }
 
   /** Such answers need no room, so their requests need not wait for what others have reserved. */
   boolean expectsShortAnswers(List<Request> requests) {
-    return expectedBytes(requests) < Math.min((long) SHORT * requests.size(), limit / Pacer.PLACES);
+    return expectedBytes(requests)
+        < Math.min((long) SHORT * requests.size(), limit / FanOutLimiter.PLACES);
   }
 
   void learn(List<Request> requests, List<Response> answers) {

@@ -41,7 +41,7 @@ final class RequestGroup {
 
   long heldAt;
 
-  Pacer.@Nullable Ticket ticket;
+  FanOutLimiter.@Nullable Ticket ticket;
 
   /** Whether its client no longer wants it to wait. */
   BooleanSupplier hurried = () -> false;
@@ -109,7 +109,7 @@ final class RequestGroup {
   }
 
   /** The same group, before it is sent, which leaves its place once it has been answered. */
-  RequestGroup pacedBy(Pacer.Ticket place, HeldAnswers held) {
+  RequestGroup pacedBy(FanOutLimiter.Ticket place, HeldAnswers held) {
     Consumer<List<Response>> leave =
         answers -> {
           held.learn(requests, answers);

@@ -50,7 +50,7 @@ public final class TornSagas {
   /** Why a saga that has taken no step must wait for an operator, or empty. */
   String whyHeld(SagaRow saga) {
     StalledWork.Item item =
-        context.lineage.era() > 0 && context.restores.any()
+        context.lastLed.era() > 0 && context.restores.any()
             ? Reconciliation.LOST_SAGA.find(context.stalledWork, saga.address)
             : null;
     return item == null ? "" : item.reason();

@@ -87,7 +87,7 @@ final class Archiver {
   }
 
   private void begin() {
-    if (stored == null || stored.mark().era() != context.lineage.era()) {
+    if (stored == null || stored.mark().era() != context.lastLed.era()) {
       startAfresh();
     } else if (stored.shard() == context.shard.id()) {
       // Disks that were put back look like a restart, and the bucket then has another way on from
@@ -112,7 +112,7 @@ final class Archiver {
   private Archived present(long since) {
     Mark mark =
         new Mark(
-            context.lineage.era(), state.batches(), state.time(), context.cuts.latestCommitted());
+            context.lastLed.era(), state.batches(), state.time(), context.cuts.latestCommitted());
     return new Archived(context.shard.id(), state.applied(), mark, since);
   }
 

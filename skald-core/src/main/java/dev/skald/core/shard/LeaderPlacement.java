@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves a shard's leadership away from a node that does not want it or can't carry it, and back to
  * the preferred one. A follower asks for it, since only its own node knows whether it is ready for
- * more work. A leader with too much to do invites that with an {@link Offer}.
+ * more work. A leader with too much to do invites that with an {@link HandOverOffer}.
  *
  * <p>A replica that is nearer home than its leader asks too, in case the preferred one is away.
  *
@@ -65,7 +65,7 @@ final class LeaderPlacement {
   private long restUntil;
 
   /** On a leader, what it would offer. On a follower, what it was last offered. */
-  private Offer offer = Offer.NONE;
+  private HandOverOffer offer = HandOverOffer.NONE;
 
   private long offeredAt;
 
@@ -87,7 +87,7 @@ final class LeaderPlacement {
   void leaderChanged(int leader) {
     offeredAt = loop.millis();
     restUntil = offeredAt + REST_MILLIS;
-    offer = Offer.NONE;
+    offer = HandOverOffer.NONE;
     claimant = Replica.NOBODY;
     preparing = relieved = false;
     if (leader == env.node()) {
@@ -122,14 +122,14 @@ final class LeaderPlacement {
   }
 
   /** On a replica that is fit to lead, claims the shard when its time has come. */
-  void claimIfDue(ShardSpec spec, Replica replica, CheckpointPolicy checkpoints, Burden own) {
+  void claimIfDue(ShardSpec spec, Replica replica, CheckpointPolicy checkpoints, LoopLoad own) {
     long now = loop.millis();
     int leader = replica.leader();
     if (!spec.isOn(env.node()) || leader == env.node() || leader == Replica.NOBODY) {
       return;
     }
     if (now - offeredAt > STANDING_MILLIS) {
-      offer = Offer.NONE;
+      offer = HandOverOffer.NONE;
     }
     if (replica.behind()) {
       env.claims().behind(now);
@@ -145,7 +145,7 @@ final class LeaderPlacement {
         restUntil = now + REST_MILLIS;
         claim(spec, leader, reasonToClaim(spec, leader, own));
       }
-    } else if (now >= restUntil + (offer.equals(Offer.NONE) ? REST_MILLIS : 0)
+    } else if (now >= restUntil + (offer.equals(HandOverOffer.NONE) ? REST_MILLIS : 0)
         && reasonToClaim(spec, leader, own) != null
         && env.claims().mayClaim(env.load().now(), env.shares().leaders(), now)) {
       // A new leader must first unpack, on its loop, every batch since its last checkpoint.
@@ -154,24 +154,24 @@ final class LeaderPlacement {
     }
   }
 
-  private @Nullable Reason reasonToClaim(ShardSpec spec, int leader, Burden own) {
+  private @Nullable Reason reasonToClaim(ShardSpec spec, int leader, LoopLoad own) {
     boolean outranks = outranks(env.node(), leader, spec);
-    if (!outranks && (offer.equals(Offer.NONE) || isFurther(env.node(), leader))) {
+    if (!outranks && (offer.equals(HandOverOffer.NONE) || isFurther(env.node(), leader))) {
       return null;
     }
     if (isFurther(leader, env.node()) && !own.load().congested()) {
       return Reason.RANK;
     }
     boolean unreliable = env.claims().unreliable(loop.millis());
-    if (unreliable && offer.need() != Offer.Need.CONGESTED) {
+    if (unreliable && offer.need() != HandOverOffer.Need.CONGESTED) {
       return null;
     }
     // When neither has room, the work is best shared as it was planned. 0.5.0 does not say.
-    if (!own.load().hasRoom() && offer.need() == Offer.Need.NONE && offersAreKnown()) {
+    if (!own.load().hasRoom() && offer.need() == HandOverOffer.Need.NONE && offersAreKnown()) {
       return null;
     }
     // Cold code congests a node with one shard, and leaders that are only busy do better than that.
-    if (env.load().now().congested() && offer.need() == Offer.Need.NO_ROOM) {
+    if (env.load().now().congested() && offer.need() == HandOverOffer.Need.NO_ROOM) {
       return null;
     }
     if (outranks) {
@@ -221,7 +221,7 @@ final class LeaderPlacement {
   }
 
   /** On a leader, whose shard has run that many turns in the last second. */
-  void offerIfDue(ShardSpec spec, Replica replica, Burden own, long turns) {
+  void offerIfDue(ShardSpec spec, Replica replica, LoopLoad own, long turns) {
     long now = loop.millis();
     if (now - offeredAt < OFFER_MILLIS || !offersAreKnown()) {
       return;
@@ -232,18 +232,20 @@ final class LeaderPlacement {
     // A new leader has a backlog to clear, and each shard that it gives up may have been enough.
     long settled = Math.min(now - restUntil, env.claims().millisSinceSetback(now));
     long congested = Math.min(own.congestedMillis(), settled);
-    Offer.Need need =
+    HandOverOffer.Need need =
         congested >= (standsIn ? 1 : 2) * CONGESTED_MILLIS
-            ? Offer.Need.CONGESTED
-            : standsIn && !own.load().hasRoom() ? Offer.Need.NO_ROOM : Offer.Need.NONE;
+            ? HandOverOffer.Need.CONGESTED
+            : standsIn && !own.load().hasRoom()
+                ? HandOverOffer.Need.NO_ROOM
+                : HandOverOffer.Need.NONE;
     boolean forLong =
         standsIn && (!replica.canTransferTo(preferred) || replica.reluctant(preferred));
     long hashes = forLong ? standingIn() : 0;
-    if (need == Offer.Need.NONE && hashes <= spec.end() - spec.id()) {
-      offer = Offer.NONE;
+    if (need == HandOverOffer.Need.NONE && hashes <= spec.end() - spec.id()) {
+      offer = HandOverOffer.NONE;
       return;
     }
-    offer = new Offer(need, turns, own.turns(), hashes);
+    offer = new HandOverOffer(need, turns, own.turns(), hashes);
     byte[] frame = offer.toFrame(spec.id());
     spec.nodes().stream()
         .filter(node -> node != env.node())
@@ -252,7 +254,7 @@ final class LeaderPlacement {
 
   void offered(int node, Input frame, int leader) {
     if (node == leader) {
-      offer = Offer.read(frame);
+      offer = HandOverOffer.read(frame);
       offeredAt = loop.millis();
     }
   }
@@ -336,7 +338,7 @@ final class LeaderPlacement {
   private boolean takesTurnAtRelief() {
     relieved =
         relieved
-            || (offer.need() == Offer.Need.CONGESTED
+            || (offer.need() == HandOverOffer.Need.CONGESTED
                 && env.claims().setbackUnlessWithin(CONGESTED_MILLIS, loop.millis()));
     return relieved;
   }

@@ -1,9 +1,9 @@
 package dev.skald.core.shard;
 
 import dev.skald.core.call.AnswersOwed;
-import dev.skald.core.call.Survivors;
+import dev.skald.core.call.SurvivingAttempts;
 import dev.skald.core.leader.Leader;
-import dev.skald.core.leader.Stoppages;
+import dev.skald.core.leader.UnreadableWork;
 import dev.skald.core.legacy.Migration;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Store;
@@ -68,14 +68,14 @@ final class Proposer {
   private final CheckpointPolicy checkpoints;
   private final Supplier<Speculation> speculations;
   private final Supplier<byte[]> migration;
-  private final Stoppages stoppages;
+  private final UnreadableWork unreadableWork;
   private final BiConsumer<Integer, AnswersOwed> onHandOver;
 
   /** Null once the term is over, and while an entry of the last speculation is still to commit. */
   private @Nullable Speculation speculation;
 
   /** The last speculation's outside calls, from a hung turn until the next begins. */
-  private @Nullable Survivors survivors;
+  private @Nullable SurvivingAttempts survivors;
 
   /** Whether its leader's tasks are in the present round. */
   private boolean inRound;
@@ -108,10 +108,10 @@ final class Proposer {
       CheckpointPolicy checkpoints,
       Supplier<Speculation> speculations,
       Supplier<byte[]> migration,
-      Stoppages stoppages,
+      UnreadableWork unreadableWork,
       BiConsumer<Integer, AnswersOwed> onHandOver) {
     this.onHandOver = onHandOver;
-    this.stoppages = stoppages;
+    this.unreadableWork = unreadableWork;
     this.node = node;
     this.term = term;
     this.loop = loop;
@@ -303,10 +303,10 @@ final class Proposer {
 
   /** Drops the open batch, in which some work may be half done, and starts over at a later tick. */
   void stop(UnreadableRowException cause) {
-    stoppages.report(cause);
+    unreadableWork.report(cause);
     migrating = false;
     stoppage = "its leader needs a row that can't be read";
-    stoppedUntil = loop.millis() + (stoppages.takeBlamed() ? 0 : STOPPED_MILLIS);
+    stoppedUntil = loop.millis() + (unreadableWork.takeBlamed() ? 0 : STOPPED_MILLIS);
     dropSpeculation(node);
   }
 

@@ -1,10 +1,10 @@
 package dev.skald.core.shard;
 
-import dev.skald.core.backup.Appointment;
 import dev.skald.core.backup.Cuts;
 import dev.skald.core.backup.Mark;
+import dev.skald.core.backup.ScheduledCut;
 import dev.skald.core.backup.ShardCut;
-import dev.skald.core.context.Lineage;
+import dev.skald.core.context.LastLedHistory;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Store;
@@ -53,10 +53,10 @@ public final class RetainedCut {
    * does, so that a backup outlasts a move, a death or a change of leader.
    */
   void applied(byte[] batch, CommittedState state, CheckpointPolicy checkpoints) {
-    Appointment made = batch.length == 0 ? null : Appointment.in(batch);
-    Appointment.Keeper keeper = made == null || made.cut() == 0 ? null : made.keeper();
+    ScheduledCut made = batch.length == 0 ? null : ScheduledCut.in(batch);
+    ScheduledCut.Keeper keeper = made == null || made.cut() == 0 ? null : made.keeper();
     if (made != null && keeper != null && keeper.nodes().contains(node)) {
-      int era = new Lineage(new Rows(state)).era();
+      int era = new LastLedHistory(new Rows(state)).era();
       Mark mark = new Mark(era, state.batches(), state.time(), Cuts.reachedBy(batch).orElseThrow());
       take(made.number(), keeper.shard(), keeper.end(), mark, state, checkpoints);
     }

@@ -10,7 +10,7 @@ import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.health.ReplicaHealth;
 import dev.skald.core.leader.Leader;
-import dev.skald.core.leader.Stoppages;
+import dev.skald.core.leader.UnreadableWork;
 import dev.skald.core.legacy.Migration;
 import dev.skald.core.memory.Budgets;
 import dev.skald.core.metrics.Counters;
@@ -83,7 +83,7 @@ final class Shard implements Replica.Owner {
   private final HungCode hungCode = new HungCode();
   private final AnswersAwaited awaited = new AnswersAwaited();
   private final Consumer<AnswersOwed> onOwed;
-  private final Stoppages stoppages;
+  private final UnreadableWork unreadableWork;
   private final LeaderStarts leaderStarts;
   private final long lastIndexAtOpen;
 
@@ -133,7 +133,7 @@ final class Shard implements Replica.Owner {
     if (spec.isOn(env.node())) {
       env.claims().behind(loop.millis());
     }
-    stoppages = new Stoppages(spec.id(), loop, env.observer());
+    unreadableWork = new UnreadableWork(spec.id(), loop, env.observer());
     deletions = new MissedDeletions(loop, store, env.settings().eraseWithin());
     retainedCut = new RetainedCut(env.node(), loop, store, env.settings().eraseWithin());
     clock = new ShardClock(loop, spec, env.node());
@@ -412,7 +412,7 @@ final class Shard implements Replica.Owner {
             checkpoints,
             () -> newSpeculation(term),
             () -> Migration.nextBatch(state, spec, loop),
-            stoppages,
+            unreadableWork,
             this::handingOver);
     if (Migration.isDue(state)) {
       if (env.catalog().hasPrefixes()) {
@@ -441,7 +441,7 @@ final class Shard implements Replica.Owner {
     ShardSpec begun = LostChanges.asBegun(spec, state, env.clusterMap());
     Context context = new Context(env, begun, loop, state, clock, counters);
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
-    Leader leader = new Leader(context, stoppages);
+    Leader leader = new Leader(context, unreadableWork);
     leader.await(awaited);
     leader.onCutToKeep(
         number ->
@@ -596,7 +596,7 @@ final class Shard implements Replica.Owner {
         });
   }
 
-  void tick(Willingness willingness, Burden burden) {
+  void tick(Willingness willingness, LoopLoad loopLoad) {
     if (splitChild != null) {
       tendChild(splitChild);
     }
@@ -618,10 +618,10 @@ final class Shard implements Replica.Owner {
     placement.orderSuccession(spec, replica);
     replica.setReluctant(willingness != Willingness.WILLING);
     if (willingness == Willingness.WILLING && trouble().isEmpty()) {
-      placement.claimIfDue(spec, replica, checkpoints, burden);
+      placement.claimIfDue(spec, replica, checkpoints, loopLoad);
     }
     if (leads()) {
-      placement.offerIfDue(spec, replica, burden, counters.load());
+      placement.offerIfDue(spec, replica, loopLoad, counters.load());
     }
     if (!leads()) {
       awaited.forgetIfLapsed(loop.millis());

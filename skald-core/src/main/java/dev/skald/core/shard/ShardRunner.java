@@ -186,7 +186,7 @@ public final class ShardRunner {
 
   /** Returns the health of each voting replica. */
   public List<ReplicaHealth> tick(Willingness willingness) {
-    Burden burden = measureBurden();
+    LoopLoad loopLoad = measureBurden();
     replicas.childBootstrap().tick();
     replicas.leaderStarts.tick();
     replicas.owed.forEach(AnswersOwed::tick);
@@ -197,13 +197,13 @@ public final class ShardRunner {
     List<ReplicaHealth> members = new ArrayList<>();
     Map<Integer, Leadership> taking = new TreeMap<>();
     for (ShardSupervisor supervisor : replicas.all()) {
-      supervisor.tick(willingness, burden);
+      supervisor.tick(willingness, loopLoad);
       ran += supervisor.takeWork();
       led += supervisor.test(Shard::leads) ? 1 : 0;
       if (supervisor.spec().isOn(env.node())) {
         members.add(supervisor.health());
       }
-      Leadership leadership = supervisor.leadership(burden);
+      Leadership leadership = supervisor.leadership(loopLoad);
       if (leadership != null) {
         taking.put(supervisor.spec().id(), leadership);
       }
@@ -228,7 +228,7 @@ public final class ShardRunner {
     return turns;
   }
 
-  private Burden measureBurden() {
+  private LoopLoad measureBurden() {
     long now = loop.millis();
     long wait = now - tickedAt - Leaders.TICK_MILLIS;
     tickedAt = now;
@@ -242,7 +242,7 @@ public final class ShardRunner {
     meter.observeDisk(Leaders.TICK_MILLIS, syncWait);
     meter.observe(loop.nanos(), loop.busyNanos() - scheduler.bulkNanos(), wait);
     uncongestedAt = meter.load().congested() ? uncongestedAt : now;
-    return new Burden(meter.load(), turns, now - uncongestedAt);
+    return new LoopLoad(meter.load(), turns, now - uncongestedAt);
   }
 
   /** How many shards it leads. Any thread may ask. */

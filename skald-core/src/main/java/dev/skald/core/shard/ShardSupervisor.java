@@ -210,7 +210,7 @@ final class ShardSupervisor {
     }
   }
 
-  void tick(Willingness willingness, Burden burden) {
+  void tick(Willingness willingness, LoopLoad loopLoad) {
     stopIfHalted();
     if (shard != null && store.damaged()) {
       rebuild(new DamagedException("its store is damaged", null));
@@ -220,7 +220,7 @@ final class ShardSupervisor {
     if (pending != null) {
       follow(pending);
     }
-    with(open -> open.tick(willingness, burden));
+    with(open -> open.tick(willingness, loopLoad));
   }
 
   private void stopIfHalted() {
@@ -241,9 +241,9 @@ final class ShardSupervisor {
   }
 
   /** What to tell the directory, or null unless it leads and its group is not about to end. */
-  @Nullable Leadership leadership(Burden burden) {
+  @Nullable Leadership leadership(LoopLoad loopLoad) {
     LeaderContact contact = shard != null && shard.takesOrders() ? shard.replica().contact() : null;
-    return contact == null ? null : new Leadership(counters.load(), burden.strained(), contact);
+    return contact == null ? null : new Leadership(counters.load(), loopLoad.strained(), contact);
   }
 
   long takeWork() {

@@ -72,9 +72,9 @@ public final class Watchers {
   /** Answers now, or once there is something new or its wait is over. */
   public void add(Request.Watch watch, long group, Consumer<Response> answer) throws Failure {
     Reader reader = watch.saga() ? sagas : objects;
-    Sight sight = sightOf(reader.read(watch.address()));
-    if (watch.waitMillis() == 0 || !sight.repeats(watch.after())) {
-      answer.accept(sight.answerAfter(watch.after()));
+    WatchedValue value = sightOf(reader.read(watch.address()));
+    if (watch.waitMillis() == 0 || !value.repeats(watch.after())) {
+      answer.accept(value.answerAfter(watch.after()));
       return;
     }
     if (count >= MOST) {
@@ -88,7 +88,7 @@ public final class Watchers {
         .computeIfAbsent(
             rowOf(watch), row -> new Watched(watch.address(), reader, new ArrayDeque<>(1)))
         .watchers
-        .add(new Watcher(sight.version, until, group, answer));
+        .add(new Watcher(value.version, until, group, answer));
   }
 
   private void changed(Key row) {
@@ -123,7 +123,7 @@ public final class Watchers {
   }
 
   private void tell(Key row, Watched one) {
-    Sight sight = sightOf(readOrFail(one));
+    WatchedValue value = sightOf(readOrFail(one));
     long now = context.loop.millis();
     for (int left = one.watchers.size(); left > 0; left--) {
       if (!context.batch.hasRoomForAnswers()) {
@@ -131,11 +131,11 @@ public final class Watchers {
         break;
       }
       Watcher watcher = one.watchers.remove();
-      if (watcher.until > now && sight.repeats(watcher.seen)) {
-        one.watchers.add(new Watcher(sight.version, watcher.until, watcher.group, watcher.answer));
+      if (watcher.until > now && value.repeats(watcher.seen)) {
+        one.watchers.add(new Watcher(value.version, watcher.until, watcher.group, watcher.answer));
       } else {
         count--;
-        watcher.answer.accept(sight.answerAfter(watcher.seen));
+        watcher.answer.accept(value.answerAfter(watcher.seen));
       }
     }
     if (one.watchers.isEmpty()) {
@@ -154,8 +154,8 @@ public final class Watchers {
     }
   }
 
-  private Sight sightOf(View view) {
-    return new Sight(view.answer(), context.restores.history(), view.began(), view.turns());
+  private WatchedValue sightOf(View view) {
+    return new WatchedValue(view.answer(), context.restores.history(), view.began(), view.turns());
   }
 
   /** Finds the watches whose time is up. */

@@ -48,15 +48,15 @@ public final class EventLedger {
   }
 
   /** One for each webhook that has had an event with this id. */
-  private record Rounds(List<Round> all) implements Row {
-    static Rounds read(Input in) {
-      return new Rounds(in.list(Round::read));
+  private record Sequences(List<OfferSequence> all) implements Row {
+    static Sequences read(Input in) {
+      return new Sequences(in.list(OfferSequence::read));
     }
 
     @Override
     public void writeTo(Output out) {
       out.varint(all.size());
-      all.forEach(round -> round.writeTo(out));
+      all.forEach(sequence -> sequence.writeTo(out));
     }
   }
 
@@ -68,15 +68,15 @@ public final class EventLedger {
 
   public Response open(Request.OpenEvent request) {
     Key key = keyOf(request.hash(), new Output(64).bool(false).string(request.eventId()));
-    Rounds stored = context.rows.get(key, Rounds::read);
-    List<Round> rounds = new ArrayList<>(stored == null ? List.of() : stored.all());
-    List<Round> possible = possibleOf(request, rounds);
+    Sequences stored = context.rows.get(key, Sequences::read);
+    List<OfferSequence> sequences = new ArrayList<>(stored == null ? List.of() : stored.all());
+    List<OfferSequence> possible = possibleOf(request, sequences);
     if (possible.isEmpty() || possible.getFirst().end() == request.settledBelow()) {
-      int first = rounds.stream().mapToInt(Round::end).max().orElse(0);
-      rounds.removeIf(round -> round.route().equals(request.route()));
-      rounds.add(new Round(request.route(), first, request.itinerary()));
-      context.rows.put(key, new Rounds(rounds));
-      possible = possibleOf(request, rounds);
+      int first = sequences.stream().mapToInt(OfferSequence::end).max().orElse(0);
+      sequences.removeIf(sequence -> sequence.route().equals(request.route()));
+      sequences.add(new OfferSequence(request.route(), first, request.itinerary()));
+      context.rows.put(key, new Sequences(sequences));
+      possible = possibleOf(request, sequences);
     }
     return Response.ok(Json.writeRequest(possible));
   }
@@ -109,10 +109,11 @@ public final class EventLedger {
   }
 
   /** A webhook that the asker has not ruled out may be this one under an earlier name. */
-  private static List<Round> possibleOf(Request.OpenEvent request, List<Round> rounds) {
-    return rounds.stream()
-        .filter(round -> !request.others().contains(round.route()))
-        .sorted(Comparator.comparing(round -> !round.route().equals(request.route())))
+  private static List<OfferSequence> possibleOf(
+      Request.OpenEvent request, List<OfferSequence> sequences) {
+    return sequences.stream()
+        .filter(sequence -> !request.others().contains(sequence.route()))
+        .sorted(Comparator.comparing(sequence -> !sequence.route().equals(request.route())))
         .toList();
   }
 

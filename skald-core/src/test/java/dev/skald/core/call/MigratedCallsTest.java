@@ -41,7 +41,7 @@ class MigratedCallsTest {
 
     Call call = queue.get(Key.of(rowKey()));
     assertThat(call.idempotencyKey()).isEqualTo("%08x0000000000000abc-2", OWNER.hash());
-    assertThat(call.history().inDoubt()).isTrue();
+    assertThat(call.stats().inDoubt()).isTrue();
     assertThat(queue.size(CallQueue.RETRIES)).isEqualTo(1);
     assertThat(queue.inheritedPace().normalRate()).isEqualTo(40);
   }
@@ -58,7 +58,7 @@ class MigratedCallsTest {
     assertThat(call.epoch()).isEqualTo(OldKeys.DOUBTED);
     assertThat(call.replyTo()).hasFieldOrPropertyWithValue("epoch", OldKeys.DOUBTED);
     assertThat(call.trace()).isEqualTo("trace");
-    assertThat(call.history().leftOpen()).isTrue();
+    assertThat(call.stats().leftOpen()).isTrue();
     assertThat(call.askedWait()).isEqualTo(new AskedWait(1, 2, 3, 4, 5));
   }
 
@@ -115,8 +115,8 @@ class MigratedCallsTest {
     if ((notes & HAS_BUILD) != 0) {
       row.i64(7);
     }
-    History history = migrated(row).get(Key.of(rowKey())).history();
-    return new Repeats(history.trail(), KeyPolicy.DEFAULT, "call", false);
+    AttemptStats stats = migrated(row).get(Key.of(rowKey())).stats();
+    return new Repeats(stats.progress(), KeyPolicy.DEFAULT, "call", false);
   }
 
   /** A call up to its callback. */

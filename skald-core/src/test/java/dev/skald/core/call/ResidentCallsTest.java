@@ -43,7 +43,7 @@ class ResidentCallsTest {
     assertThat(calls.levels()).containsExactly(new Calls.ServiceLevels("bank", 1, 1, 0));
 
     round();
-    assertThat(rows()).singleElement().matches(call -> call.history().failures() == 1);
+    assertThat(rows()).singleElement().matches(call -> call.stats().failures() == 1);
     assertThat(resident()).isZero();
   }
 
@@ -56,7 +56,7 @@ class ResidentCallsTest {
     assertThat(calls.drop("bank", ticket, new StepKey(0, 0))).isFalse();
     round();
 
-    assertThat(rows()).singleElement().matches(call -> call.history().inDoubt());
+    assertThat(rows()).singleElement().matches(call -> call.stats().inDoubt());
     assertThat(rows().getFirst().idempotencyKey()).isEqualTo("000000070000000000000000-0");
     round();
     assertThat(calls.inFlight()).isEqualTo(1);
@@ -96,7 +96,7 @@ class ResidentCallsTest {
     for (int i = 0; i < 3; i++) {
       round();
     }
-    assertThat(rows()).hasSize(3).allMatch(call -> call.history().failures() == 1);
+    assertThat(rows()).hasSize(3).allMatch(call -> call.stats().failures() == 1);
   }
 
   @Test
@@ -108,7 +108,7 @@ class ResidentCallsTest {
     context.endBatch();
     shard.commit(context);
 
-    assertThat(rows()).map(call -> call.history().inDoubt()).containsExactly(false, true);
+    assertThat(rows()).map(call -> call.stats().inDoubt()).containsExactly(false, true);
     assertThat(resident()).isZero();
   }
 

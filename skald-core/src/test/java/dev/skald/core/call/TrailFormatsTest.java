@@ -8,11 +8,11 @@ import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Service;
 import dev.skald.core.call.outgoing.BlockingWork;
+import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.outgoing.Repeats;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Scope;
 import dev.skald.core.call.outgoing.Successor;
-import dev.skald.core.call.outgoing.Trail;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
@@ -34,24 +34,25 @@ class TrailFormatsTest {
     Output old = new Output(64).bool(true).string("next").bytes(Bytes.EMPTY).varint(1).i64(7);
     old.varint(1).u8(8 | 16 | 32).string("bank.test").string("/pay").bytes(new byte[] {'1'});
     byte[] stored = old.varint(0).bool(false).toBytes();
-    Trail trail = read(stored);
+    CallProgress progress = read(stored);
 
-    assertThat(written(trail)).isEqualTo(stored);
-    assertThat(trail.earlierMayStand()).isTrue();
-    assertThat(admit(trail, "any-shop").key()).isEqualTo(KEY);
+    assertThat(written(progress)).isEqualTo(stored);
+    assertThat(progress.earlierMayStand()).isTrue();
+    assertThat(admit(progress, "any-shop").key()).isEqualTo(KEY);
   }
 
   @Test
   void laterFormatsSaveThatNothingStandsAndADigestOfTheQuery() throws Failure {
-    Trail handedOver =
-        Trail.NONE.handedTo(
+    CallProgress handedOver =
+        CallProgress.NONE.handedTo(
             new Successor("next", Bytes.EMPTY, List.of(7L), Successor.Earlier.after(null, false)));
-    Trail trail = read(written(handedOver.sending(List.of(admit(handedOver, "first-shop")))));
+    CallProgress progress =
+        read(written(handedOver.sending(List.of(admit(handedOver, "first-shop")))));
 
-    assertThat(written(trail)).asString(ISO_8859_1).doesNotContain("first-shop");
-    assertThat(trail.earlierMayStand()).isFalse();
-    assertThat(admit(trail, "first-shop")).isSameAs(trail.request());
-    assertThatThrownBy(() -> admit(trail, "second-shop")).hasMessageContaining("merchant");
+    assertThat(written(progress)).asString(ISO_8859_1).doesNotContain("first-shop");
+    assertThat(progress.earlierMayStand()).isFalse();
+    assertThat(admit(progress, "first-shop")).isSameAs(progress.request());
+    assertThatThrownBy(() -> admit(progress, "second-shop")).hasMessageContaining("merchant");
   }
 
   @Test
@@ -60,7 +61,7 @@ class TrailFormatsTest {
         Http.post(URI.create("http://bank.test/pay?token=a"), 1)
             .header("Merchant", "m")
             .header("Authorization", "a");
-    SavedRequest all = repeats(Trail.NONE).describe(request, false);
+    SavedRequest all = repeats(CallProgress.NONE).describe(request, false);
     Scope old = new Scope(Map.of("merchant", all.scope().digests().get("merchant")));
     var saved =
         new SavedRequest(
@@ -74,7 +75,7 @@ class TrailFormatsTest {
             false,
             false,
             old);
-    Repeats repeats = repeats(read(written(Trail.NONE.sending(List.of(saved)))));
+    Repeats repeats = repeats(read(written(CallProgress.NONE.sending(List.of(saved)))));
     Http.Request renewed =
         Http.post(URI.create("http://bank.test/pay?token=b"), 1).header("Authorization", "b");
 
@@ -90,7 +91,7 @@ class TrailFormatsTest {
   @Test
   void notEvenADigestOfACredentialIsSavedUnderADeclaredAccount() throws Failure {
     KeyPolicy keys = Service.of("bank", String.class, "").withAccount("shop").keys();
-    Repeats repeats = new Repeats(Trail.NONE, keys, KEY, false);
+    Repeats repeats = new Repeats(CallProgress.NONE, keys, KEY, false);
     Http.Request request =
         Http.post(URI.create("http://ann:pw@bank.test/pay?token=a&merchant=m"), 1)
             .header("Authorization", "a");
@@ -122,8 +123,9 @@ class TrailFormatsTest {
   /** Formats 1 to 3 give that to every call in doubt with no saved request. */
   @Test
   void onlyBlockingWorkThatWasCountedBarsARequest() throws Failure {
-    assertThat(admit(Trail.NONE.blocking(BlockingWork.UNCOUNTED), "shop").key()).isEqualTo(KEY);
-    assertThatThrownBy(() -> admit(Trail.NONE.blocking(BlockingWork.ONE), "shop"))
+    assertThat(admit(CallProgress.NONE.blocking(BlockingWork.UNCOUNTED), "shop").key())
+        .isEqualTo(KEY);
+    assertThatThrownBy(() -> admit(CallProgress.NONE.blocking(BlockingWork.ONE), "shop"))
         .hasMessageContaining("The first is a blocking call");
   }
 
@@ -132,31 +134,31 @@ class TrailFormatsTest {
     assertThat(withRequests(1000).describe(KEY)).contains("item-0,", "item-500,", "item-999)");
   }
 
-  private static Trail withRequests(int count) {
+  private static CallProgress withRequests(int count) {
     Http.Request request = Http.post(URI.create("http://bank.test/pay"), 1);
-    return Trail.NONE.sending(
+    return CallProgress.NONE.sending(
         IntStream.range(0, count)
             .mapToObj(item -> request.header("Idempotency-Key", "item-" + item))
-            .map(keyed -> repeats(Trail.NONE).describe(keyed, false))
+            .map(keyed -> repeats(CallProgress.NONE).describe(keyed, false))
             .toList());
   }
 
-  private static SavedRequest admit(Trail trail, String merchant) throws Failure {
+  private static SavedRequest admit(CallProgress progress, String merchant) throws Failure {
     Http.Request request = Http.post(URI.create("http://bank.test/pay?merchant=" + merchant), 1);
-    return repeats(trail).admit(repeats(trail).describe(request, false), false, true);
+    return repeats(progress).admit(repeats(progress).describe(request, false), false, true);
   }
 
-  private static Repeats repeats(Trail trail) {
-    return new Repeats(trail, KeyPolicy.DEFAULT, KEY, false);
+  private static Repeats repeats(CallProgress progress) {
+    return new Repeats(progress, KeyPolicy.DEFAULT, KEY, false);
   }
 
-  private static byte[] written(Trail trail) {
+  private static byte[] written(CallProgress progress) {
     Output out = new Output(64);
-    trail.writeTo(out, Bytes.EMPTY, KEY);
+    progress.writeTo(out, Bytes.EMPTY, KEY);
     return out.toBytes();
   }
 
-  private static Trail read(byte[] stored) {
-    return Trail.read(new Input(stored), Bytes.EMPTY, KEY);
+  private static CallProgress read(byte[] stored) {
+    return CallProgress.read(new Input(stored), Bytes.EMPTY, KEY);
   }
 }

@@ -10,7 +10,7 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.leader.Leader;
-import dev.skald.core.leader.Stoppages;
+import dev.skald.core.leader.UnreadableWork;
 import dev.skald.core.port.Observer;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.FeedCursor;
@@ -71,7 +71,7 @@ class BoundedWorkTest {
 
   private void leadForAFewRounds() {
     Context context = shard.newContext();
-    Leader leader = new Leader(context, new Stoppages(0, context.loop, Observer.NONE));
+    Leader leader = new Leader(context, new UnreadableWork(0, context.loop, Observer.NONE));
     for (int round = 0; round < 5; round++) {
       for (Task task : leader.beginRound(false)) {
         assertThat(store.rowsScanned).isLessThan(MOST_ROWS_A_STEP);

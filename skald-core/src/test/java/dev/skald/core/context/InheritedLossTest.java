@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.leader.Leader;
-import dev.skald.core.leader.Stoppages;
+import dev.skald.core.leader.UnreadableWork;
 import dev.skald.core.port.Observer;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.StalledWork;
@@ -32,7 +32,7 @@ class InheritedLossTest {
             listedAfter(
                 old -> {
                   old.restores.end(0, 2000);
-                  old.lineage.restored();
+                  old.lastLed.restored();
                   old.restores.begin(3000);
                 }))
         .isZero();
@@ -43,7 +43,7 @@ class InheritedLossTest {
     Context next =
         leadAfter(
             old -> {
-              assertThat(old.lineage.elected(History.FIRST.without(1).without(2))).isTrue();
+              assertThat(old.lastLed.elected(History.FIRST.without(1).without(2))).isTrue();
               old.restores.beginAlone(5000, 2);
             });
 
@@ -58,13 +58,13 @@ class InheritedLossTest {
 
   private Context leadAfter(Consumer<Context> later) {
     Context old = shard.newContext();
-    assertThat(old.lineage.elected(History.FIRST.without(1))).isTrue();
+    assertThat(old.lastLed.elected(History.FIRST.without(1))).isTrue();
     old.restores.beginAlone(1000, 1);
     later.accept(old);
     shard.commitInFormat(4, old);
 
     Context next = shard.newContext();
-    var unused = new Leader(next, new Stoppages(0, shard, Observer.NONE));
+    var unused = new Leader(next, new UnreadableWork(0, shard, Observer.NONE));
     return next;
   }
 }

@@ -123,8 +123,8 @@ class ChurnTest {
     cluster.growTo(7);
     ShardSpec begun = cluster.topology.shardOf(0).movedTo(List.of(0, 1, 3));
     cluster.topology = cluster.topology.with(List.of(begun));
-    Intent intent = new Intent(List.of(), Map.of(0, List.of(3, 4, 6)));
-    cluster.rebalancer = new Rebalancer(0, intent, () -> 0, node -> 0);
+    PendingMoves pendingMoves = new PendingMoves(List.of(), Map.of(0, List.of(3, 4, 6)));
+    cluster.rebalancer = new Rebalancer(0, pendingMoves, () -> 0, node -> 0);
 
     cluster.carryOutARound();
     cluster.carryOutARound();

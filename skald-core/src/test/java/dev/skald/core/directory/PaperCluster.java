@@ -68,7 +68,7 @@ final class PaperCluster {
     this.replicas = replicas;
     this.shardsANode = shardsANode;
     this.sites = sites;
-    rebalancer = new Rebalancer(shardsANode, Intent.NONE, () -> 0, speeds::busy);
+    rebalancer = new Rebalancer(shardsANode, PendingMoves.NONE, () -> 0, speeds::busy);
     growTo(size);
     topology = FirstPlacement.of(List.copyOf(nodes), shardsANode * size, replicas);
   }
@@ -89,7 +89,10 @@ final class PaperCluster {
     speeds = new Speeds(Duration.ofMinutes(2));
     rebalancer =
         new Rebalancer(
-            shardsANode, Intent.read(stored(rebalancer.intent())), () -> 0, speeds::busy);
+            shardsANode,
+            PendingMoves.read(stored(rebalancer.pendingMoves())),
+            () -> 0,
+            speeds::busy);
     loads = new Loads(Weights.read(stored(loads.planned())), now);
   }
 
@@ -154,7 +157,7 @@ final class PaperCluster {
   }
 
   /** Lets a second pass, in which each live node reports that, and a round is carried out. */
-  void pace(IntFunction<Pace> paces) {
+  void pace(IntFunction<NodeSpeed> paces) {
     now += Heartbeater.HEARTBEAT_MILLIS;
     ClusterState state = state();
     for (int node : state.live()) {
@@ -163,7 +166,7 @@ final class PaperCluster {
       speeds.report(node, paces.apply(node), led, now);
     }
     speeds
-        .review(state, rebalancer.intent().copysets(), List.of(), now, () -> now)
+        .review(state, rebalancer.pendingMoves().copysets(), List.of(), now, () -> now)
         .forEach(node -> nodes.set(node.id(), node));
     carryOutARound();
   }

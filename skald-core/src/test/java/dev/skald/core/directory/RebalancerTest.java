@@ -249,7 +249,7 @@ class RebalancerTest {
                 cluster.topology.shards().getLast().movedTo(List.of(1, 0, 2))));
 
     for (int move = 0; move < 6; move++) {
-      cluster.rebalancer = new Rebalancer(0, cluster.rebalancer.intent(), () -> 0, node -> 0);
+      cluster.rebalancer = new Rebalancer(0, cluster.rebalancer.pendingMoves(), () -> 0, node -> 0);
       cluster.carryOutARound();
     }
 
@@ -261,7 +261,7 @@ class RebalancerTest {
   void noNodeTakesMoreThanTwoCopiesAtOnce() {
     PaperCluster cluster = new PaperCluster(21, Site::unlabelled);
     cluster.growTo(22);
-    Rebalancer rebalancer = new Rebalancer(0, Intent.NONE, () -> 0, node -> 0);
+    Rebalancer rebalancer = new Rebalancer(0, PendingMoves.NONE, () -> 0, node -> 0);
 
     List<Order> orders = rebalancer.next(cluster.state(), Map.of());
 
@@ -404,7 +404,7 @@ class RebalancerTest {
     cluster.dead.add(7);
     long[] nanos = {0};
     Rebalancer slow =
-        new Rebalancer(3, Intent.NONE, () -> nanos[0] += Rebalancer.SLICE_NANOS, node -> 0);
+        new Rebalancer(3, PendingMoves.NONE, () -> nanos[0] += Rebalancer.SLICE_NANOS, node -> 0);
 
     assertThat(slow.next(cluster.state(), Map.of())).isEmpty();
     int slices = 1;

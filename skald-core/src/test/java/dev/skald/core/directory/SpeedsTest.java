@@ -79,7 +79,7 @@ class SpeedsTest {
               double needed = rate * work[node] / speeds[node];
               // Batches shrink to fill spare time.
               Load load = new Load(Math.pow(needed, 0.7), needed > 0.95 ? 1 : 0);
-              return new Pace(load, (long) turns[node], warm, false, false);
+              return new NodeSpeed(load, (long) turns[node], warm, false, false);
             });
       }
       return sum / seconds;

@@ -7,8 +7,8 @@ import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
 import dev.skald.model.json.Codec;
 import dev.skald.model.value.Immutability;
-import dev.skald.model.value.Leftovers;
 import dev.skald.model.value.Stored;
+import dev.skald.model.value.UnknownFields;
 import dev.skald.model.value.UnstorableException;
 import dev.skald.model.wire.Output;
 import java.time.Duration;
@@ -102,7 +102,7 @@ public final class ObjectModel {
   }
 
   /** As {@link #read(int, byte[])}, and tells {@code read} of the fields that this build lacks. */
-  public Object read(int version, byte[] stored, @Nullable Leftovers read) {
+  public Object read(int version, byte[] stored, @Nullable UnknownFields read) {
     if (stored.length == 0) {
       return sharedInitial != null ? sharedInitial : codec.fromStore(initial);
     }
@@ -119,7 +119,7 @@ public final class ObjectModel {
   }
 
   /** Gives the bytes to store, unless the turn has {@code read} something that it would erase. */
-  public byte[] write(Object state, Leftovers read, int sizeBefore) {
+  public byte[] write(Object state, UnknownFields read, int sizeBefore) {
     Output out = new Output(sizeBefore == 0 ? 256 : sizeBefore + 32 + sizeBefore / 8);
     codec.stored().write(requireNonNull(state, "the handler returned no state"), out, read);
     return out.finish();

@@ -1,8 +1,8 @@
 package dev.skald.model.json;
 
 import dev.skald.model.value.Immutability;
-import dev.skald.model.value.Leftovers;
 import dev.skald.model.value.StoredType;
+import dev.skald.model.value.UnknownFields;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.value.UnstorableException;
 import dev.skald.model.value.ValueCodec;
@@ -178,12 +178,12 @@ public final class Codec<T> {
 
   /** Passes over the fields that this build lacks, for a value that is only shown or compared. */
   public T knownPartOf(byte[] bytes) {
-    return fromStore(bytes, new Leftovers());
+    return fromStore(bytes, new UnknownFields());
   }
 
   /** Tells {@code read} of the fields that this build lacks. */
   @SuppressWarnings({"unchecked", "NullAway"}) // It is null only if null was stored.
-  public T fromStore(byte[] bytes, @Nullable Leftovers read) {
+  public T fromStore(byte[] bytes, @Nullable UnknownFields read) {
     return (T) stored().read(bytes, 0, bytes.length, read);
   }
 

@@ -52,10 +52,10 @@ final class AbsentFields {
 
   private static @Nullable Object copy(Coder writer, @Nullable Object value, Coder reader) {
     Output bytes = writer.encode(value);
-    Tolerance tolerance = new Tolerance(true, -1, null);
-    Object copy = reader.read(new ValueReader(bytes.array(), 0, bytes.size(), tolerance));
-    if (tolerance.lost != null) {
-      throw new Fault("is not valid: " + tolerance.lost);
+    LenientRead lenient = new LenientRead(true, -1, null);
+    Object copy = reader.read(new ValueReader(bytes.array(), 0, bytes.size(), lenient));
+    if (lenient.lost != null) {
+      throw new Fault("is not valid: " + lenient.lost);
     }
     return copy;
   }

@@ -44,7 +44,8 @@ abstract class Coder {
   final void requireSurvives(@Nullable Object value, Output json, int from) {
     Object back;
     try {
-      back = read(new ValueReader(json.array(), from, json.size(), new Tolerance(false, -1, null)));
+      back =
+          read(new ValueReader(json.array(), from, json.size(), new LenientRead(false, -1, null)));
     } catch (RuntimeException thrown) {
       throw new Fault("could not be read back once stored. " + Fault.of(thrown).sentence());
     }

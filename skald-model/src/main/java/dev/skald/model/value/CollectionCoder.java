@@ -80,8 +80,8 @@ final class CollectionCoder extends Coder {
   private Object readInto(Collection<Object> items, ValueReader in) {
     in.expect('[');
     for (int index = 0; in.hasMember(index == 0, ']'); index++) {
-      if (in.tolerance != null) {
-        in.tolerance.initial = null; // Nothing says which of the initial items stands for this one.
+      if (in.lenient != null) {
+        in.lenient.initial = null; // Nothing says which of the initial items stands for this one.
       }
       try {
         if (!items.add(item.read(in))) {

@@ -43,10 +43,10 @@ final class ConvertedCoder extends Coder {
 
   @Override
   Object readPresent(ValueReader in) {
-    Tolerance tolerance = in.tolerance;
-    if (tolerance != null && tolerance.initial != null) {
-      tolerance.initial =
-          type.type().isInstance(tolerance.initial) ? apply(type.to(), tolerance.initial) : null;
+    LenientRead lenient = in.lenient;
+    if (lenient != null && lenient.initial != null) {
+      lenient.initial =
+          type.type().isInstance(lenient.initial) ? apply(type.to(), lenient.initial) : null;
     }
     return fromStored(stored.readPresent(in));
   }

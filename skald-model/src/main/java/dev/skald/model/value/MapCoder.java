@@ -117,14 +117,14 @@ final class MapCoder extends Coder {
 
   private Object readInto(Map<Object, Object> map, ValueReader in) {
     Map<?, ?> initial =
-        in.tolerance != null && in.tolerance.initial instanceof Map<?, ?> given ? given : null;
+        in.lenient != null && in.lenient.initial instanceof Map<?, ?> given ? given : null;
     in.expect(hasTextKeys ? '{' : '[');
     for (int index = 0; in.hasMember(index == 0, hasTextKeys ? '}' : ']'); index++) {
       String name = hasTextKeys ? in.name() : null;
       try {
         Object read = name != null ? keyOf(name) : readFirstOfPair(in);
-        if (in.tolerance != null) {
-          in.tolerance.initial = initial == null || read == null ? null : initial.get(read);
+        if (in.lenient != null) {
+          in.lenient.initial = initial == null || read == null ? null : initial.get(read);
         }
         map.put(read, value.read(in));
         if (name == null) {
@@ -141,8 +141,8 @@ final class MapCoder extends Coder {
   }
 
   private @Nullable Object readFirstOfPair(ValueReader in) {
-    if (in.tolerance != null) {
-      in.tolerance.initial = null;
+    if (in.lenient != null) {
+      in.lenient.initial = null;
     }
     in.expect('[');
     Object read = key.read(in);

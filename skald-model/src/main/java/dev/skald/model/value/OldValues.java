@@ -53,7 +53,7 @@ final class OldValues {
     return isDocument || form.isDocument() ? stored : OldHeader.untagged(stored);
   }
 
-  @Nullable Object read(byte[] json, @Nullable Leftovers read) {
+  @Nullable Object read(byte[] json, @Nullable UnknownFields read) {
     Reading reading = parse(json);
     if (read != null) {
       reading.compareWithRewritten();

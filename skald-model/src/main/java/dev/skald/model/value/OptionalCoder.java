@@ -61,8 +61,8 @@ final class OptionalCoder extends Coder {
   @Override
   Object readPresent(ValueReader in) {
     in.take(Marker.PRESENT);
-    if (in.tolerance != null) {
-      in.tolerance.initial = contentOf(in.tolerance.initial);
+    if (in.lenient != null) {
+      in.lenient.initial = contentOf(in.lenient.initial);
     }
     return holding(content.read(in));
   }

@@ -115,8 +115,8 @@ final class RecordCoder extends Coder {
 
   /** Reads up to and including the closing brace. */
   Object readFields(ValueReader in, boolean afterTag) {
-    if (in.tolerance != null) {
-      return readAnyFields(in, in.tolerance, afterTag);
+    if (in.lenient != null) {
+      return readAnyFields(in, in.lenient, afterTag);
     }
     if (afterTag && !coders.isEmpty()) {
       in.expect(',');
@@ -130,9 +130,9 @@ final class RecordCoder extends Coder {
     }
   }
 
-  private Object readAnyFields(ValueReader in, Tolerance tolerance, boolean afterTag) {
-    boolean isState = in.position() - 1 == tolerance.stateAt;
-    Object initial = struct.type().isInstance(tolerance.initial) ? tolerance.initial : null;
+  private Object readAnyFields(ValueReader in, LenientRead lenient, boolean afterTag) {
+    boolean isState = in.position() - 1 == lenient.stateAt;
+    Object initial = struct.type().isInstance(lenient.initial) ? lenient.initial : null;
     @Nullable Object[] values = blanks.clone();
     boolean[] stored = new boolean[coders.size()];
     StringJoiner unknown = new StringJoiner(",");
@@ -144,21 +144,21 @@ final class RecordCoder extends Coder {
       try {
         if (place != null) {
           Field field = struct.fields().get(place);
-          tolerance.initial = initial == null ? null : field.of(initial);
+          lenient.initial = initial == null ? null : field.of(initial);
           values[field.index()] = required(field, coders.get(place).read(in));
           stored[place] = true;
         } else if (name.equals(Names.TAG)) {
           requireOwnTag(in.string());
         } else {
-          tolerance.initial = null;
+          lenient.initial = null;
           boolean empty = in.take(ValueWriter.NULL);
           if (!empty) {
             RawCoder.ANY.read(in);
           }
           unknown.add(in.textSince(from));
           firstUnknown = firstUnknown == null ? name : firstUnknown;
-          if (!empty && struct.unknown == null && tolerance.lostValue == null) {
-            tolerance.lostValue = lacks(name);
+          if (!empty && struct.unknown == null && lenient.lostValue == null) {
+            lenient.lostValue = lacks(name);
           }
         }
       } catch (RuntimeException thrown) {
@@ -175,12 +175,11 @@ final class RecordCoder extends Coder {
                     + " is unknown; a renamed field needs a migration")
             .in(field.name());
       } else if (!stored[i]) {
-        values[field.index()] =
-            AbsentFields.valueOf(field, coders.get(i), initial, tolerance.zeroes);
+        values[field.index()] = AbsentFields.valueOf(field, coders.get(i), initial, lenient.zeroes);
       }
     }
     if (firstUnknown != null) {
-      keep(unknown.toString(), firstUnknown, isState, values, tolerance);
+      keep(unknown.toString(), firstUnknown, isState, values, lenient);
     }
     return construct(values);
   }
@@ -200,7 +199,7 @@ final class RecordCoder extends Coder {
   }
 
   private void keep(
-      String unknown, String first, boolean isState, @Nullable Object[] values, Tolerance read) {
+      String unknown, String first, boolean isState, @Nullable Object[] values, LenientRead read) {
     if (struct.unknown != null) {
       values[struct.unknown.index()] = new Unknown(unknown);
     } else if (isState) {

@@ -120,7 +120,7 @@ public final class ValueCodec {
    * @param read given with a turn's state, which is its last write
    * @throws UnreadableException if the turn has read something that it could erase
    */
-  public void write(@Nullable Object value, Output out, @Nullable Leftovers read) {
+  public void write(@Nullable Object value, Output out, @Nullable UnknownFields read) {
     if (read != null) {
       read.requireNoneLost();
     }
@@ -169,7 +169,7 @@ public final class ValueCodec {
   }
 
   /** Reads a slice. Given {@code read}, it leaves the fields that this build lacks to that. */
-  public @Nullable Object read(byte[] bytes, int from, int length, @Nullable Leftovers read) {
+  public @Nullable Object read(byte[] bytes, int from, int length, @Nullable UnknownFields read) {
     if (!Stored.hasHeader(bytes, from, length)) {
       byte[] stored = Arrays.copyOfRange(bytes, from, from + length);
       int version = migrations.stream().anyMatch(Migration::borrowed) ? -1 : old.versionOf(stored);
@@ -182,7 +182,7 @@ public final class ValueCodec {
   }
 
   /** Reads an object's state. Earlier formats kept its {@code version} only in its row. */
-  public Object readState(byte[] stored, int version, @Nullable Leftovers read) {
+  public Object readState(byte[] stored, int version, @Nullable UnknownFields read) {
     Object state =
         Stored.hasHeader(stored, 0, stored.length)
             ? read(stored, 0, stored.length, read)
@@ -195,25 +195,26 @@ public final class ValueCodec {
     return migrate(version, codec -> value);
   }
 
-  private @Nullable Object decode(byte[] bytes, int from, int length, @Nullable Leftovers read) {
+  private @Nullable Object decode(
+      byte[] bytes, int from, int length, @Nullable UnknownFields read) {
     int start = from + Stored.HEADER;
     try {
       return parse(new ValueReader(bytes, start, from + length, null));
     } catch (RuntimeException anotherBuilds) {
-      Tolerance tolerance =
-          new Tolerance(!role.isRewritten(), role == Role.STATE ? start : -1, initial);
+      LenientRead lenient =
+          new LenientRead(!role.isRewritten(), role == Role.STATE ? start : -1, initial);
       Object value;
       try {
-        value = parse(new ValueReader(bytes, start, from + length, tolerance));
+        value = parse(new ValueReader(bytes, start, from + length, lenient));
       } catch (RuntimeException thrown) {
         throw new UnreadableException(Fault.of(thrown).sentence());
       }
       if (read != null) {
-        read.kept = role == Role.STATE ? tolerance.kept : read.kept;
-        read.lose(tolerance.lost);
-      } else if (!role.isRewritten() && tolerance.lostValue != null) {
+        read.kept = role == Role.STATE ? lenient.kept : read.kept;
+        read.lose(lenient.lost);
+      } else if (!role.isRewritten() && lenient.lostValue != null) {
         throw new UnreadableException(
-            Excerpt.of(tolerance.lostValue, Leftovers.MAX_SHOWN)
+            Excerpt.of(lenient.lostValue, UnknownFields.MAX_SHOWN)
                 + ", which has a value. Deploy a build that has that field, or an Unknown to pass over it");
       }
       return value;
@@ -231,13 +232,13 @@ public final class ValueCodec {
 
   /** A migration never drops a field unseen. */
   private @Nullable Object decodeWhole(byte[] bytes, int from, int length) {
-    Leftovers read = new Leftovers();
+    UnknownFields read = new UnknownFields();
     Object value = decode(bytes, from, length, read);
     read.requireNone();
     return value;
   }
 
-  private @Nullable Object readOld(byte[] json, int version, @Nullable Leftovers read) {
+  private @Nullable Object readOld(byte[] json, int version, @Nullable UnknownFields read) {
     return version == migrations.size()
         ? old.read(json, read)
         : migrate(version, codec -> codec.old.readWhole(json));

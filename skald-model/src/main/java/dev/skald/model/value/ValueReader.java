@@ -16,17 +16,17 @@ final class ValueReader {
    * Null on the first try, which takes only records that have exactly this build's fields, in
    * order.
    */
-  final @Nullable Tolerance tolerance;
+  final @Nullable LenientRead lenient;
 
   private final byte[] bytes;
   private final int end;
   private int at;
 
-  ValueReader(byte[] bytes, int from, int end, @Nullable Tolerance tolerance) {
+  ValueReader(byte[] bytes, int from, int end, @Nullable LenientRead lenient) {
     this.bytes = bytes;
     this.at = from;
     this.end = end;
-    this.tolerance = tolerance;
+    this.lenient = lenient;
   }
 
   int position() {

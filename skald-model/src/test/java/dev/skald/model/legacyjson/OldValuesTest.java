@@ -22,7 +22,7 @@ import dev.skald.api.App;
 import dev.skald.api.Unknown;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Codecs;
-import dev.skald.model.value.Leftovers;
+import dev.skald.model.value.UnknownFields;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.value.ValueCodec;
 import dev.skald.model.value.ValueCodec.Role;
@@ -76,7 +76,7 @@ class OldValuesTest {
       ValueCodec codec =
           new ValueCodec(TYPES, Json.type(sample.getClass()), role, initial, List.of());
       byte[] old = each.getValue().stringValue().getBytes(UTF_8);
-      Leftovers read = new Leftovers();
+      UnknownFields read = new UnknownFields();
       Output converted = new Output(8);
 
       codec.write(codec.read(old, 0, old.length, read), converted, read);

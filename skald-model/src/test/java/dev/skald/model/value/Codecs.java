@@ -48,7 +48,7 @@ public final class Codecs {
   /** What a turn stores that makes that change to a state. */
   @SuppressWarnings("unchecked")
   public static <T> byte[] turn(ValueCodec codec, byte[] stored, UnaryOperator<T> change) {
-    Leftovers read = new Leftovers();
+    UnknownFields read = new UnknownFields();
     Output out = new Output(8);
     codec.write(change.apply((T) codec.readState(stored, 0, read)), out, read);
     return out.toBytes();

@@ -128,7 +128,7 @@ class OtherBuildsCodecTest {
       byte[] stored = ValueCodec.writeUndeclared(ValueTypes.PLAIN, new Newer<>(5, value), 0);
       assertThatThrownBy(() -> older.read(stored), "%s", value)
           .hasMessageContainingAll("\"added\"", "has a value");
-      assertThat(older.read(stored, 0, stored.length, new Leftovers())).isEqualTo(new Older(5));
+      assertThat(older.read(stored, 0, stored.length, new UnknownFields())).isEqualTo(new Older(5));
     }
   }
 
@@ -181,7 +181,7 @@ class OtherBuildsCodecTest {
     byte[] limits = stored("{'low':1,'high':2,'burst':3}");
     byte[] nested = stored("{'limits':{'low':1,'high':2,'burst':3},'previous':null}");
     byte[] inItself = stored("{'limits':null,'previous':{'limits':null,'previous':null,'more':1}}");
-    Leftovers read = new Leftovers();
+    UnknownFields read = new UnknownFields();
 
     assertThat(codec.read(nested)).isEqualTo(new State(new Limits(1, 2), null));
     assertWaits(() -> turn(codec, nested, same -> same), "Limits", "\"burst\"");

@@ -1,7 +1,7 @@
 package dev.skald.node.backup;
 
 import dev.skald.core.archive.Chains;
-import dev.skald.core.archive.Course;
+import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.archive.Shipment;
 import dev.skald.core.backup.Segment;
 import java.io.BufferedOutputStream;
@@ -75,12 +75,12 @@ public final class Archive {
   }
 
   /** Gives the batches of these steps, and downloads a few ahead. */
-  public Course.Source sourceOf(List<Course.Step> steps) {
-    Iterator<Course.Step> unread = steps.iterator();
+  public ReplayPlan.Source sourceOf(List<ReplayPlan.Step> steps) {
+    Iterator<ReplayPlan.Step> unread = steps.iterator();
     Queue<Future<List<byte[]>>> reading = new ArrayDeque<>();
     return next -> {
       while (reading.size() < STEPS_AHEAD && unread.hasNext()) {
-        Course.Step step = unread.next();
+        ReplayPlan.Step step = unread.next();
         FutureTask<List<byte[]>> download = new FutureTask<>(() -> batchesOf(step));
         Thread.startVirtualThread(download);
         reading.add(download);
@@ -89,7 +89,7 @@ public final class Archive {
     };
   }
 
-  private List<byte[]> batchesOf(Course.Step step) throws IOException {
+  private List<byte[]> batchesOf(ReplayPlan.Step step) throws IOException {
     for (Iterator<String> copies = step.objects().iterator(); ; ) {
       String name = copies.next();
       try (InputStream in = open(name)) {
@@ -102,7 +102,7 @@ public final class Archive {
     }
   }
 
-  private IOException withAdvice(IOException damaged, String name, Course.Step step)
+  private IOException withAdvice(IOException damaged, String name, ReplayPlan.Step step)
       throws IOException {
     try (InputStream in = open(name)) {
       long cut = Math.min(Shipment.intactUpTo(in), step.link().from().cut());

@@ -56,7 +56,7 @@ public abstract class BackupStore implements AutoCloseable {
   /**
    * All that is needed to make the cluster again, but for its secrets.
    *
-   * @param founding see {@link Lineage}. Lists before format 5 lack it, and so must their
+   * @param founding see {@link AncestryCheck}. Lists before format 5 lack it, and so must their
    *     checksums.
    * @param build the hash of the code that every node ran, if they ran the same. Only a bucket's
    *     lists have it, from format 6.

@@ -90,7 +90,7 @@ public final class Backups implements AutoCloseable {
     if (after >= base() && host.leaderOf(0) >= 0 && askingForBase.isDone()) {
       askingForBase =
           peers
-              .query(host.leaderOf(0), Question.BACKUP_BASE, after)
+              .query(host.leaderOf(0), BackupRequest.BACKUP_BASE, after)
               .thenAccept(
                   answer ->
                       toldBase.accumulateAndGet(
@@ -157,15 +157,15 @@ public final class Backups implements AutoCloseable {
 
   private Optional<String> take(BackupOrder order, BackupBucket bucket, Consumer<String> note)
       throws IOException, InterruptedException {
-    Optional<Coordinator.Taken> taken =
+    Optional<Coordinator.Completed> completed =
         new Coordinator(config, host.clusterMap(), peers, order, bucket, note).run();
-    if (taken.isPresent()) {
-      LOG.info("{}", taken.get().report());
+    if (completed.isPresent()) {
+      LOG.info("{}", completed.get().report());
       if (schedule != null && schedule.isFor(order.to().address())) {
-        schedule.sawLast(Optional.of(taken.get().contents()));
+        schedule.sawLast(Optional.of(completed.get().contents()));
       }
     }
-    return taken.map(Coordinator.Taken::report);
+    return completed.map(Coordinator.Completed::report);
   }
 
   /**
@@ -177,9 +177,10 @@ public final class Backups implements AutoCloseable {
 
   private Answer passOn(String id, byte[] body) {
     try {
-      Question.Run run = new Question.Run(id, ClientJson.of(BackupOrder.class).read(body));
+      BackupRequest.Run run =
+          new BackupRequest.Run(id, ClientJson.of(BackupOrder.class).read(body));
       int leader = peers.directory().node();
-      return Answer.json(Attempts.await(peers.query(leader, Question.BACKUP_RUN, run)));
+      return Answer.json(Attempts.await(peers.query(leader, BackupRequest.BACKUP_RUN, run)));
     } catch (BadJsonException e) {
       return Answer.problem(400, String.valueOf(e.getMessage()));
     } catch (IOException e) {
@@ -188,7 +189,7 @@ public final class Backups implements AutoCloseable {
   }
 
   public static boolean owns(String question) {
-    return Question.of(question).isPresent();
+    return BackupRequest.of(question).isPresent();
   }
 
   /** Answers another node, or this one, with a {@link Progress}. */
@@ -199,16 +200,16 @@ public final class Backups implements AutoCloseable {
   }
 
   private CompletableFuture<Progress> progressOf(String text) {
-    Question question = Question.of(text).orElseThrow();
+    BackupRequest question = BackupRequest.of(text).orElseThrow();
     return switch (question) {
-      case BACKUP_RUN -> run(question.subjectIn(text, Question.Run.class));
+      case BACKUP_RUN -> run(question.subjectIn(text, BackupRequest.Run.class));
       case BACKUP_BASE -> {
         long after = question.subjectIn(text, Long.class);
         yield completedFuture(Progress.of(ofSchedule(own -> own.needBaseAfter(after))));
       }
-      case BACKUP_DESCRIBE -> describe(question.subjectIn(text, Question.Cut.class));
+      case BACKUP_DESCRIBE -> describe(question.subjectIn(text, BackupRequest.Cut.class));
       case BACKUP_RELEASE -> {
-        Question.Cut cut = question.subjectIn(text, Question.Cut.class);
+        BackupRequest.Cut cut = question.subjectIn(text, BackupRequest.Cut.class);
         yield host.cuts()
             .release(cut.shard(), cut.number())
             .handle((done, gone) -> Progress.of(true));
@@ -218,7 +219,7 @@ public final class Backups implements AutoCloseable {
     };
   }
 
-  private CompletableFuture<Progress> run(Question.Run run) {
+  private CompletableFuture<Progress> run(BackupRequest.Run run) {
     runs.startIfIdle(
         run.id(),
         note -> {
@@ -229,7 +230,7 @@ public final class Backups implements AutoCloseable {
     return runs.progress(run.id());
   }
 
-  private CompletableFuture<Progress> describe(Question.Cut cut) {
+  private CompletableFuture<Progress> describe(BackupRequest.Cut cut) {
     return host.cuts()
         .describe(cut.shard(), cut.number())
         .thenApplyAsync(saved -> saved.map(Progress::of).orElse(UNFINISHED), OffLoop.THREADS)

@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 /** Runs one backup to a bucket: takes a cut, has each node upload its files, and lists it. */
 final class Coordinator {
   /** A whole backup: what to tell the operator, and its list. */
-  record Taken(String report, Contents contents) {}
+  record Completed(String report, Contents contents) {}
 
   private final NodeConfig config;
   private final ClusterMap clusterMap;
@@ -55,20 +55,20 @@ final class Coordinator {
   }
 
   /** Gives nothing if another node now leads the directory. */
-  Optional<Taken> run() throws IOException, InterruptedException {
+  Optional<Completed> run() throws IOException, InterruptedException {
     return Attempts.untilWhole(
         () -> peers.directory().node() == config.node() ? Optional.of(attempt()) : Optional.empty(),
         note);
   }
 
-  private Taken attempt() throws IOException {
-    String founding = Lineage.requireContinued(bucket, peers);
+  private Completed attempt() throws IOException {
+    String founding = AncestryCheck.requireContinued(bucket, peers);
     try (KeptCut cut = KeptCut.take(peers)) {
       return save(cut, founding);
     }
   }
 
-  private Taken save(KeptCut cut, String founding) throws IOException {
+  private Completed save(KeptCut cut, String founding) throws IOException {
     long number = cut.shards().getFirst().number();
     BuildsView builds = peers.builds();
     Optional<Contents> last = bucket.lastCut(); // Only after the cut: see BackupBucket.
@@ -81,7 +81,7 @@ final class Coordinator {
     Contents contents = new Contents(builds.format(), origin, shards, founding, build);
     String name =
         bucket.complete(Instant.now(), contents, order.keep(), () -> requireLatest(number), note);
-    return new Taken(KeptCut.report(name, contents, copied.get()), contents);
+    return new Completed(KeptCut.report(name, contents, copied.get()), contents);
   }
 
   private void requireLatest(long cut) throws IOException {
@@ -96,14 +96,14 @@ final class Coordinator {
     int node = cuts.getFirst().node();
     String id = UUID.randomUUID().toString();
     Upload.Order its = new Upload.Order(id, order.to(), order.rate(), cuts, shareable(last, cuts));
-    var unused = resultOf(node, Question.BACKUP_UPLOAD, its, Boolean.class);
-    Upload.Result result = resultOf(node, Question.BACKUP_UPLOADED, id, Upload.Result.class);
+    var unused = resultOf(node, BackupRequest.BACKUP_UPLOAD, its, Boolean.class);
+    Upload.Result result = resultOf(node, BackupRequest.BACKUP_UPLOADED, id, Upload.Result.class);
     copied.addAndGet(result.copiedBytes());
     return result.shards();
   }
 
   /** Asks again and again, until the node has a result or has failed. */
-  private <T> T resultOf(int node, Question question, Object subject, Class<T> type)
+  private <T> T resultOf(int node, BackupRequest question, Object subject, Class<T> type)
       throws IOException {
     while (true) {
       Progress progress = Attempts.await(peers.query(node, question, subject));

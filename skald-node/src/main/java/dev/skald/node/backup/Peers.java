@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /** The way from the node that runs a backup to the cluster's shards and nodes. It blocks. */
-public final class Peers implements Backup.Cluster, Lineage.Cluster {
+public final class Peers implements Backup.Cluster, AncestryCheck.Cluster {
   private static final int TIMEOUT_MILLIS = Jobs.POLL_MILLIS + 2000;
 
   /** A frame may be lost, and a host that is starved may be silent for many seconds. */
@@ -80,7 +80,8 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
 
   @Override
   public Optional<ShardCut> describe(int node, int shard, long number) throws IOException {
-    return Attempts.await(query(node, Question.BACKUP_DESCRIBE, new Question.Cut(shard, number)))
+    return Attempts.await(
+            query(node, BackupRequest.BACKUP_DESCRIBE, new BackupRequest.Cut(shard, number)))
         .resultAs(ShardCut.class);
   }
 
@@ -89,11 +90,13 @@ public final class Peers implements Backup.Cluster, Lineage.Cluster {
     var unused =
         Attempts.await(
             query(
-                cut.node(), Question.BACKUP_RELEASE, new Question.Cut(cut.shard(), cut.number())));
+                cut.node(),
+                BackupRequest.BACKUP_RELEASE,
+                new BackupRequest.Cut(cut.shard(), cut.number())));
   }
 
   /** Fails with an IOException if the node is silent. */
-  CompletableFuture<Progress> query(int node, Question question, Object subject) {
+  CompletableFuture<Progress> query(int node, BackupRequest question, Object subject) {
     return askUpTo(MOST_ASKINGS, node, question.text(subject))
         .thenCompose(
             answer ->

@@ -1,7 +1,7 @@
 package dev.skald.node.backup;
 
 import dev.skald.core.archive.Chains;
-import dev.skald.core.archive.Course;
+import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.backup.Cuts;
 import dev.skald.node.backup.BackupStore.Contents;
 import dev.skald.node.config.ConfigException;
@@ -21,11 +21,11 @@ import java.util.stream.Collectors;
 /**
  * A moment to restore: a backup, and the way from it through the archive.
  *
- * @param courses none for the backup as it is
+ * @param replayPlans none for the backup as it is
  * @param builds the hashes of the code that the shards' leaders ran at that moment
  */
 public record RestorePoint(
-    String backup, Contents base, long time, List<Course> courses, Set<String> builds) {
+    String backup, Contents base, long time, List<ReplayPlan> replayPlans, Set<String> builds) {
 
   /** An archive that ends less raggedly than this is just one whose cluster has stopped. */
   private static final long RAGGED_MILLIS = 3000;
@@ -95,7 +95,9 @@ public record RestorePoint(
   /** What an operator is told has been restored. */
   public String describe() {
     String name = "backup " + backup;
-    return courses.isEmpty() ? name : name + " and its archive up to " + Instant.ofEpochMilli(time);
+    return replayPlans.isEmpty()
+        ? name
+        : name + " and its archive up to " + Instant.ofEpochMilli(time);
   }
 
   /**
@@ -155,14 +157,16 @@ public record RestorePoint(
       if (cut == start) {
         return of(backup, base);
       }
-      List<Course> courses = chains.coursesTo(cut);
+      List<ReplayPlan> replayPlans = chains.replayPlansTo(cut);
       Set<String> running =
-          courses.stream()
-              .filter(course -> !course.steps().isEmpty())
-              .map(course -> builds.getOrDefault(course.steps().getLast().objects().getFirst(), 0L))
+          replayPlans.stream()
+              .filter(replayPlan -> !replayPlan.steps().isEmpty())
+              .map(
+                  replayPlan ->
+                      builds.getOrDefault(replayPlan.steps().getLast().objects().getFirst(), 0L))
               .map(Long::toHexString)
               .collect(Collectors.toSet());
-      return new RestorePoint(backup, base, cut, courses, running);
+      return new RestorePoint(backup, base, cut, replayPlans, running);
     }
   }
 }

@@ -52,7 +52,7 @@ public final class HttpServer {
   private static final int MAX_UNDECIDED = 64;
 
   private final List<Connections> perLoop;
-  private final Dealer dealer;
+  private final ConnectionBalancer balancer;
   private final AtomicInteger undecided = new AtomicInteger();
   private volatile @Nullable Channel listener;
 
@@ -71,7 +71,7 @@ public final class HttpServer {
         loops.stream()
             .map(loop -> new Connections(loop, routers.apply(loop), tls, each, this::decided))
             .toList();
-    dealer = new Dealer(perLoop, dedicated);
+    balancer = new ConnectionBalancer(perLoop, dedicated);
   }
 
   /** Starts serving, and returns the port. */
@@ -128,7 +128,7 @@ public final class HttpServer {
     if (undecided.incrementAndGet() >= MAX_UNDECIDED) {
       throttle();
     }
-    dealer.next().offer(channel);
+    balancer.next().offer(channel);
   }
 
   private void decided() {

@@ -40,7 +40,7 @@ public final class LoopThread extends FastThreadLocalThread {
   volatile @Nullable Runnable onLateReturn;
 
   /** Null unless it is away from its loop. */
-  volatile @Nullable Loan loan;
+  volatile @Nullable ThreadLoan loan;
 
   /** Its id in the kernel, or 0 while that is unknown. */
   volatile int kernelId;
@@ -61,7 +61,7 @@ public final class LoopThread extends FastThreadLocalThread {
     if (!(currentThread() instanceof LoopThread thread)) {
       return false;
     }
-    Loan current = thread.loan;
+    ThreadLoan current = thread.loan;
     if (current == null) {
       return thread.reactor.inEventLoop(thread) && thread.reactor.offerLoan(step);
     }
@@ -70,7 +70,7 @@ public final class LoopThread extends FastThreadLocalThread {
   }
 
   /** Runs the loan's steps on this thread. Returns false if it has lost its loop meanwhile. */
-  boolean serve(Loan steps) {
+  boolean serve(ThreadLoan steps) {
     synchronized (interrupts) {
       loan = steps;
       Thread.interrupted();

@@ -137,7 +137,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
   }
 
   /** Carries on with a new thread, unless that loan has just ended. */
-  void callOff(Loan loan) {
+  void callOff(ThreadLoan loan) {
     Job current = job;
     if (current != null && loan.end()) {
       launch(current, () -> {});
@@ -278,7 +278,7 @@ public final class Reactor extends AbstractScheduledEventExecutor implements IoE
     Runnable step = stepToLendFor;
     stepToLendFor = null;
     return step == null
-        || ((LoopThread) Thread.currentThread()).serve(new Loan(() -> guarded(step)));
+        || ((LoopThread) Thread.currentThread()).serve(new ThreadLoan(() -> guarded(step)));
   }
 
   private void round(Job job) {

@@ -196,7 +196,7 @@ public final class Watchdog implements AutoCloseable {
 
     void look() {
       LoopThread running = side == null ? loop.thread() : side.thread;
-      Loan loan = running == null ? null : running.loan;
+      ThreadLoan loan = running == null ? null : running.loan;
       if (loan != null && System.nanoTime() - loan.beganAt > LONGEST_LOAN_NANOS) {
         loop.callOff(loan);
       }

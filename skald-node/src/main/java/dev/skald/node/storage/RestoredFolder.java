@@ -1,6 +1,6 @@
 package dev.skald.node.storage;
 
-import dev.skald.core.archive.Course;
+import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.port.Store;
 import dev.skald.node.storage.folder.DataFolder;
 import dev.skald.node.storage.rocks.StorageLimits;
@@ -26,7 +26,7 @@ public final class RestoredFolder implements AutoCloseable {
 
   /** Changes a store that has its files. */
   public interface Adapter {
-    void adapt(Store store, Course.Waiter waiter) throws IOException;
+    void adapt(Store store, ReplayPlan.Waiter waiter) throws IOException;
   }
 
   private final CompletableFuture<Void> failure = new CompletableFuture<>();

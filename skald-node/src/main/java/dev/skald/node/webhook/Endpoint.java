@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.api.Webhook;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.core.webhook.Courier;
+import dev.skald.core.webhook.EventDelivery;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Headers;
@@ -111,7 +111,7 @@ public final class Endpoint {
     switch (next) {
       case Reply(var answer) -> done.accept(answer);
       case Deliver(var event) ->
-          new Courier(
+          new EventDelivery(
                   event,
                   (request, then) -> loop.execute(() -> core.accept(request, then)),
                   response -> done.accept(Answer.of(response)))

@@ -14,7 +14,7 @@ import dev.skald.api.WebhookVerifier;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
-import dev.skald.core.webhook.Round;
+import dev.skald.core.webhook.OfferSequence;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.Json;
@@ -120,7 +120,8 @@ class WebhookRoutesTest extends ApiFixture {
             switch (request) {
               case Request.OpenEvent open ->
                   Response.ok(
-                      Json.writeRequest(List.of(new Round(open.route(), 0, open.itinerary()))));
+                      Json.writeRequest(
+                          List.of(new OfferSequence(open.route(), 0, open.itinerary()))));
               case Request.SettleOffer settle ->
                   settle.taken() ? ok("") : Response.problem(ResultCode.OUT_OF_ORDER, "withdrawn");
               default -> receivers.apply(request);

@@ -179,7 +179,7 @@ class BackupBucketTest {
     assertThat(warnings).singleElement().asString().contains(file('a', 1));
   }
 
-  private record Asked(String id, long latestCut) implements Lineage.Cluster {
+  private record Asked(String id, long latestCut) implements AncestryCheck.Cluster {
     @Override
     public Backup.Founding founding() {
       return new Backup.Founding(id, 1);
@@ -189,17 +189,17 @@ class BackupBucketTest {
   @Test
   void aClusterMustGoOnFromTheBackupsThatItWouldPrune() throws IOException {
     backUp("a", 1, 0, NO_FAULT);
-    assertThatThrownBy(() -> Lineage.requireContinued(bucket, new Asked("x", 0)))
+    assertThatThrownBy(() -> AncestryCheck.requireContinued(bucket, new Asked("x", 0)))
         .hasMessageContaining("founded again");
     assertThat(objects.get("backups/" + bucket.names().getFirst() + ".json"))
         .asString()
         .doesNotContain("founding");
-    assertThat(Lineage.requireContinued(bucket, new Asked("x", 1))).isEqualTo("x");
+    assertThat(AncestryCheck.requireContinued(bucket, new Asked("x", 1))).isEqualTo("x");
 
     bucket.write(Instant.EPOCH, new Contents(5, ORIGIN, List.of(), "x"));
 
-    assertThat(Lineage.requireContinued(bucket, new Asked("x", 9))).isEqualTo("x");
-    assertThatThrownBy(() -> Lineage.requireContinued(bucket, new Asked("y", 9)))
+    assertThat(AncestryCheck.requireContinued(bucket, new Asked("x", 9))).isEqualTo("x");
+    assertThatThrownBy(() -> AncestryCheck.requireContinued(bucket, new Asked("y", 9)))
         .hasMessageContaining("founded again");
   }
 

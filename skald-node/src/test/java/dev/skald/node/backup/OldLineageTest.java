@@ -36,7 +36,7 @@ class OldLineageTest {
 
   @TempDir Path dir;
 
-  private record Asked(Backup.Founding founding, long latestCut) implements Lineage.Cluster {}
+  private record Asked(Backup.Founding founding, long latestCut) implements AncestryCheck.Cluster {}
 
   @Test
   void aRefoundedClusterIsRefusedHoweverManyCutsItHasMade() throws IOException {
@@ -120,7 +120,7 @@ class OldLineageTest {
 
   private static @Nullable Throwable objection(BackupStore store, long oldCuts, long cuts) {
     Asked cluster = new Asked(new Backup.Founding("new", oldCuts), cuts);
-    return catchThrowable(() -> Lineage.requireContinued(store, cluster));
+    return catchThrowable(() -> AncestryCheck.requireContinued(store, cluster));
   }
 
   private static final class Lists extends BackupStore {

@@ -1,7 +1,7 @@
 package dev.skald.testkit.cluster;
 
 import dev.skald.core.archive.Chains;
-import dev.skald.core.archive.Course;
+import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.archive.Shipment;
 import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.backup.Segment;
@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** A bucket, to which each node of a cluster ships its archive. Puts are slow, and some fail. */
-public final class SimArchive implements Course.Source {
+public final class SimArchive implements ReplayPlan.Source {
   private final Cluster cluster;
   private final RandomGenerator random;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
@@ -69,7 +69,7 @@ public final class SimArchive implements Course.Source {
   }
 
   @Override
-  public List<byte[]> batchesOf(Course.Step step) throws IOException {
+  public List<byte[]> batchesOf(ReplayPlan.Step step) throws IOException {
     byte[] object = objects.getOrDefault(step.objects().getLast(), new byte[0]);
     return Shipment.batchesIn(new ByteArrayInputStream(object), step.link());
   }

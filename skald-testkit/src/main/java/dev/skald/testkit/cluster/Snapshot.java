@@ -1,6 +1,6 @@
 package dev.skald.testkit.cluster;
 
-import dev.skald.core.archive.Course;
+import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.channel.ChannelAudit;
@@ -217,15 +217,15 @@ public final class Snapshot {
   }
 
   /** What a backup would have held at the end of these courses through the archive. */
-  public Snapshot replayed(List<Course> courses, Course.Source archive) {
+  public Snapshot replayed(List<ReplayPlan> replayPlans, ReplayPlan.Source archive) {
     Timeline time = new Timeline();
     StoppedCopy.Waiter waiter = waiterOn(time);
     SimStorage disk = new SimStorage(time::afterMicros, new SplittableRandom(0));
-    Snapshot later = new Snapshot(courses.stream().map(Course::cut).toList());
+    Snapshot later = new Snapshot(replayPlans.stream().map(ReplayPlan::cut).toList());
     try {
-      for (Course course : courses) {
-        Store store = disk.putStore(course.cut().shard(), stores.get(course.base()));
-        course.replay(store, archive, waiter::await);
+      for (ReplayPlan replayPlan : replayPlans) {
+        Store store = disk.putStore(replayPlan.cut().shard(), stores.get(replayPlan.base()));
+        replayPlan.replay(store, archive, waiter::await);
         CompletableFuture<Store.Export> files = new CompletableFuture<>();
         store.export(files::complete);
         later.stores.add(bytesOf(waiter.await(files), waiter));

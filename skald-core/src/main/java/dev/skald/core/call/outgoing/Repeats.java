@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * The rule by which an action is safe to repeat: every attempt, in any build, asks for the effect
  * that the first one saved. That is one request, or one blocking call.
  *
- * @param trail what the earlier attempts have saved
+ * @param progress what the earlier attempts have saved
  * @param actionKey the key of a request that has none of its own
  * @param restored whether a lost cluster may have run the action, and saved another effect
  */
-public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean restored) {
+public record Repeats(CallProgress progress, KeyPolicy keys, String actionKey, boolean restored) {
   /** A larger request is saved with only the digest of its body. */
   private static final int MOST_SAVED_BYTES = 1 << 20;
 
@@ -30,7 +30,7 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
   /** The request as it would be sent. This does not say that it may be. */
   public Http.Request preview(Http.Request request, boolean sole) {
     SavedRequest fresh = describe(request, sole);
-    SavedRequest saved = trail.request();
+    SavedRequest saved = progress.request();
     return (saved != null && whyNotRepeated(saved, fresh) == null ? saved : fresh)
         .rebuild(request, fresh);
   }
@@ -43,7 +43,7 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
    * @param inDoubt whether the saved request may have been applied
    */
   public SavedRequest admit(SavedRequest fresh, boolean lookedUp, boolean inDoubt) throws Failure {
-    SavedRequest saved = trail.request();
+    SavedRequest saved = progress.request();
     String obstacle = saved == null ? whyNotFirst(fresh, lookedUp) : whyNotRepeated(saved, fresh);
     if (obstacle != null) {
       throw new Failure(ResultCode.FAILED, obstacle);
@@ -64,10 +64,10 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
    *
    * @param inDoubt what earlier attempts have saved, if that may have been applied
    */
-  public Trail turnedAway(List<SavedRequest> inDoubt) {
-    return trail.sending(
+  public CallProgress turnedAway(List<SavedRequest> inDoubt) {
+    return progress.sending(
         inDoubt.isEmpty()
-            ? trail.requests().stream().map(sent -> sent.in(sent.scope().unbound(keys))).toList()
+            ? progress.requests().stream().map(sent -> sent.in(sent.scope().unbound(keys))).toList()
             : inDoubt);
   }
 
@@ -90,14 +90,14 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
    * @param lookedUp as for {@link #admit}
    */
   public void admitBlocking(boolean underKey, boolean lookedUp) throws Failure {
-    if (trail.request() != null) {
+    if (progress.request() != null) {
       throw new Failure(ResultCode.FAILED, secondEffect("a blocking call"));
     }
-    long account = trail.work().account();
+    long account = progress.work().account();
     if (account != Scope.NO_ACCOUNT && account != Scope.accountOf(keys)) {
       throw mayBeAnotherAccount("declared account");
     }
-    if (restored && !trail.blocked() && (!underKey || lookedUp)) {
+    if (restored && !progress.blocked() && (!underKey || lookedUp)) {
       String why = underKey ? "follows a look-up" : "chooses its own keys";
       throw new Failure(
           ResultCode.FAILED, "Its blocking code " + why + ", so " + Restores.KEY_UNKNOWN);
@@ -105,22 +105,22 @@ public record Repeats(Trail trail, KeyPolicy keys, String actionKey, boolean res
   }
 
   /** The same rule, for the rest of an attempt that has added its effect to the trail. */
-  public Repeats with(Trail longer) {
+  public Repeats with(CallProgress longer) {
     return new Repeats(longer, keys, actionKey, restored);
   }
 
   /** Why {@code second} is not let through after the trail's effect, and what to do instead. */
   public String secondEffect(String second) {
-    SavedRequest saved = trail.request();
+    SavedRequest saved = progress.request();
     String first =
-        saved != null ? saved.summary() : trail.blocked() ? "a blocking call" : "a request";
+        saved != null ? saved.summary() : progress.blocked() ? "a blocking call" : "a request";
     return ("An action has one effect, with the same key in every attempt, so a second was not made. Hand over to an action of its own with attempt.then(next), or use attempt.fetch if it changes nothing."
             + " The first is %s, and the second %s")
         .formatted(first, second);
   }
 
   private @Nullable String whyNotFirst(SavedRequest fresh, boolean lookedUp) {
-    if (trail.effects() > 0) {
+    if (progress.effects() > 0) {
       return secondEffect(fresh.summary());
     } else if (restored && !fresh.key().contains(actionKey)) {
       return "A request has a key of its own, so " + Restores.KEY_UNKNOWN;

@@ -6,7 +6,7 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.lease.Departures;
 import dev.skald.core.lease.Grant;
 import dev.skald.core.lease.Lease;
-import dev.skald.core.lease.Line;
+import dev.skald.core.lease.PermitQueue;
 import dev.skald.core.lease.PermitReport;
 import dev.skald.core.state.Key;
 import dev.skald.model.wire.Format;
@@ -50,7 +50,7 @@ public final class PermitServer {
   private static final long NEW_CALLS_EXPECTED_MILLIS = 10_000;
 
   /** One run of a node. */
-  private static final class Holder extends Line.Member {
+  private static final class Holder extends PermitQueue.Member {
     final long run;
     final int node;
     int replyTo;
@@ -114,7 +114,7 @@ public final class PermitServer {
   private final Service<?> service;
   private final double rate;
   private final Map<Long, Holder> holders = new LinkedHashMap<>();
-  private final Line<Holder> line = new Line<>();
+  private final PermitQueue<Holder> line = new PermitQueue<>();
 
   /** Those that were silent at the last tick. */
   private final Set<Holder> silent = new LinkedHashSet<>();

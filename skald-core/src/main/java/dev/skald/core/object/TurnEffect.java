@@ -1,0 +1,33 @@
+package dev.skald.core.object;
+
+import dev.skald.core.channel.Envelope;
+import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.object.schedule.Schedule;
+import dev.skald.model.catalog.Address;
+import org.jspecify.annotations.Nullable;
+
+/** One thing that a handler asked for, already encoded, so that carrying it out can't fail. */
+sealed interface TurnEffect {
+  record Post(Envelope envelope, Address to) implements TurnEffect {}
+
+  /** {@code name} is the one that the action declares. */
+  record Invoke(
+      String service,
+      String action,
+      @Nullable String name,
+      byte[] body,
+      @Nullable ReplyTo replyTo,
+      int epoch)
+      implements TurnEffect {}
+
+  /**
+   * Sets a schedule, or with null cancels it.
+   *
+   * @param backdated a firing's recurrence, counted from its due time instead of the present
+   */
+  record SetSchedule(String name, @Nullable Schedule schedule, @Nullable Schedule backdated)
+      implements TurnEffect {}
+
+  /** Sets an entry of a collection, or with null removes it. */
+  record SetEntry(String collection, String key, byte @Nullable [] value) implements TurnEffect {}
+}

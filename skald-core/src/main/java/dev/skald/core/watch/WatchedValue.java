@@ -1,0 +1,64 @@
+package dev.skald.core.watch;
+
+import dev.skald.core.request.JsonObject;
+import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.Output;
+import dev.skald.model.wire.Sha256;
+import java.util.HexFormat;
+
+/**
+ * What a read of one object or saga gives, and where in its life that is. Its version has two
+ * halves: a digest of the answer, and one of that and the place. So any leader can compare a
+ * version with the present, and none shows a hidden field.
+ */
+final class WatchedValue {
+  private static final int HALF_BYTES = 8;
+
+  private final Response read;
+  private final long history;
+  private final long began;
+  private final long turns;
+  private final String content;
+  final String version;
+
+  /** {@code began} tells this journal of {@code turns} entries from others of the same key. */
+  WatchedValue(Response read, long history, long began, long turns) {
+    this.read = read;
+    this.history = history;
+    this.began = began;
+    this.turns = turns;
+    content = digest(read.body());
+    version = versionAt(turns, content);
+  }
+
+  /** Whether whoever has seen that version would learn nothing from this. */
+  boolean repeats(String seen) {
+    return seen.startsWith(content) && follows(seen);
+  }
+
+  /** Whether at most one turn lies between that version and this. */
+  private boolean follows(String seen) {
+    return seen.equals(version)
+        || (seen.length() == version.length()
+            && seen.equals(versionAt(turns - 1, seen.substring(0, content.length()))));
+  }
+
+  Response answerAfter(String seen) {
+    if (!read.code().succeeded()) {
+      return read;
+    }
+    JsonObject answer = JsonObject.of(read.body()).text("version", version);
+    boolean skipped = !seen.isEmpty() && !follows(seen);
+    return Response.ok((skipped ? answer.json("skipped", Json.write(true)) : answer).toBytes());
+  }
+
+  private String versionAt(long turn, String shown) {
+    Output place = new Output(64).string(shown).i64(history).i64(turn == 0 ? 0 : began).i64(turn);
+    return shown + digest(place.finish());
+  }
+
+  private static String digest(byte[] bytes) {
+    return HexFormat.of().formatHex(Sha256.of(bytes), 0, HALF_BYTES);
+  }
+}
