@@ -174,3 +174,8 @@ and the provider's ledger had reached 23 million charges. It lasted until about 
 
 **Two hosts then drained their backlogs at 5 and 2 calls a second,** though the provider answered in 80 ms and their usual rate was about 50. Six minutes after the load, 636 sagas still waited there, so the audit could not begin.
 We suspect that they learnt their normal rate during the outage. This build lacked the mend for [a rate that is learnt too low](one-pace-for-each-node.md), and nobody has shown that the mend covers this case.
+
+## The fifth question
+
+How much of the last run's wait was the provider's? It now has several machines, which Tidewell picks by a hash of the checkout's id, and each is sampled. With that, does the peak hold a p99 of 250 ms for ten minutes,
+and 500 ms through the faults? Do backlogs drain, and does a backup end while a host stays starved? A run on twelve hosts of 4 cores comes first. It tries the new scripts, and that target has not been measured on this release.

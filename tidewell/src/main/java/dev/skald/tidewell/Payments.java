@@ -8,15 +8,32 @@ import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Refusal;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /** The payment provider. An answer that is not handled here settles nothing, and is retried. */
-public record Payments(URI charges, URI refunds) {
+public record Payments(List<Endpoint> endpoints) {
+  /** One machine of the provider. It knows only the keys and charges that were sent to it. */
+  public record Endpoint(URI charges, URI refunds) {
+    static Endpoint at(URI address) {
+      String base = address.toString().replaceFirst("/+$", "");
+      return new Endpoint(URI.create(base + "/v1/charges"), URI.create(base + "/v1/refunds"));
+    }
+  }
+
   /** The provider at that base address. */
   public static Payments at(URI provider) {
-    String base = provider.toString().replaceFirst("/+$", "");
-    return new Payments(URI.create(base + "/v1/charges"), URI.create(base + "/v1/refunds"));
+    return at(List.of(provider));
+  }
+
+  /** A provider on several machines. The list must not change while a charge is under way. */
+  static Payments at(List<URI> machines) {
+    return new Payments(machines.stream().map(Endpoint::at).toList());
+  }
+
+  private Endpoint endpointFor(String reference) {
+    return endpoints.get(Math.floorMod(reference.hashCode(), endpoints.size()));
   }
 
   /** Charges a card, with the charge's id as its result. Its undo is a refund. */
@@ -24,7 +41,7 @@ public record Payments(URI charges, URI refunds) {
       implements HttpAction<Payments, String>, ExternalStep<Payments, String> {
     @Override
     public Http.Request request(Payments payments, Attempt attempt) {
-      return Http.post(payments.charges, this);
+      return Http.post(payments.endpointFor(reference).charges, this);
     }
 
     @Override
@@ -40,7 +57,7 @@ public record Payments(URI charges, URI refunds) {
     @Override
     public CompletionStage<?> undo(Payments payments, String chargeId, Attempt attempt) {
       return attempt.http(
-          Http.post(payments.refunds, new Refund(chargeId)),
+          Http.post(payments.endpointFor(reference).refunds, new Refund(chargeId)),
           answer ->
               switch (answer.status()) {
                 case 200 -> chargeId;

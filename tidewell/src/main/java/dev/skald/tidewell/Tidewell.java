@@ -18,7 +18,7 @@ public final class Tidewell {
 
   /** With limits on the whole cluster's calls to the provider; 0 is no limit. */
   public static App app(URI provider, int maxPerSecond, int maxInFlight) {
-    return app(provider, maxPerSecond, maxInFlight, Checkout.SAGA.deadline());
+    return app(Payments.at(provider), maxPerSecond, maxInFlight, Checkout.SAGA.deadline());
   }
 
   /**
@@ -46,7 +46,7 @@ public final class Tidewell {
     return tidewell.addToFeed("checkout").addToFeed("wallet");
   }
 
-  static App app(URI provider, int maxPerSecond, int maxInFlight, Duration checkoutDeadline) {
+  static App app(Payments payments, int maxPerSecond, int maxInFlight, Duration checkoutDeadline) {
     return App.named("tidewell")
         .object("stock", new Stock(0, 0))
         .object("wallet", new Wallet(0, 0))
@@ -54,7 +54,7 @@ public final class Tidewell {
         .object("customer", new Customer(0, 0, 0, 0, List.of()))
         .saga(Checkout.within(checkoutDeadline))
         .service(
-            Service.of("payments", Payments.class, Payments.at(provider))
+            Service.of("payments", Payments.class, payments)
                 .withKeyLifetime(Duration.ofHours(24))
                 .withLimits(maxPerSecond, maxInFlight));
   }

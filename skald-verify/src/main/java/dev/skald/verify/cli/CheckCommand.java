@@ -2,6 +2,7 @@ package dev.skald.verify.cli;
 
 import dev.skald.verify.audit.Audit;
 import dev.skald.verify.audit.Findings;
+import dev.skald.verify.audit.Ledger;
 import dev.skald.verify.cluster.ProviderControl;
 import dev.skald.verify.figures.Scorecard;
 import dev.skald.verify.figures.Series;
@@ -21,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,8 +39,13 @@ final class CheckCommand extends Checking {
 
   @Mixin private RemoteOptions remote = new RemoteOptions();
 
-  @Option(names = "--provider", required = true, description = "The payment simulator's URL.")
-  private URI provider = URI.create("");
+  @Option(
+      names = "--provider",
+      required = true,
+      split = ",",
+      paramLabel = "URL",
+      description = "The payment simulator's URL, or that of each of its machines.")
+  private List<URI> providers = new ArrayList<>();
 
   @Option(names = "--patience", description = "Seconds to wait for work to end (default: 90).")
   private long patience = Trial.PATIENCE.toSeconds();
@@ -56,13 +64,19 @@ final class CheckCommand extends Checking {
   @Override
   protected Verdict run(PrintStream out) {
     History history = new History(folders);
-    ProviderControl control = new ProviderControl(provider);
-    control.summary();
+    List<ProviderControl> machines = providers.stream().map(ProviderControl::new).toList();
+    machines.forEach(ProviderControl::summary);
+    AtomicBoolean quiet = new AtomicBoolean(true);
+    Supplier<Ledger> ledger =
+        () -> {
+          quiet.set(ProviderControl.awaitQuiet(machines));
+          return ProviderControl.ledgerNow(machines);
+        };
     Timeline timeline = new Timeline();
     Audit.Options options = new Audit.Options(Duration.ofSeconds(patience), oneIn, false);
     Findings findings;
     try (Reader reader = new Reader(remote.target(), Trial.threads())) {
-      findings = new Audit(reader::get, options, timeline).run(history, control::ledger);
+      findings = new Audit(reader::get, options, timeline).run(history, ledger);
     }
     Scorecard card = new Scorecard();
     MixedLoad.describe(timeline, card);
@@ -73,6 +87,10 @@ final class CheckCommand extends Checking {
     }
     listWaits("Events", timeline.series("events"), card);
     timeline.gaps().forEach((client, writes) -> listGaps(client, writes, card));
+    if (!quiet.get()) {
+      card.print(out); // The waits stand, though money that still moves can't be audited.
+      throw new IllegalStateException(ProviderControl.STILL_CALLED);
+    }
     return Verdict.announce(findings, card, out);
   }
 

@@ -12,6 +12,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
@@ -25,6 +26,9 @@ public record ProviderControl(URI address) {
           .version(HttpClient.Version.HTTP_1_1)
           .connectTimeout(Duration.ofSeconds(5))
           .build();
+
+  public static final String STILL_CALLED =
+      "The provider is still being called a minute after the load";
 
   /** The standard benchmark's provider. */
   public static final Map<String, Number> USUAL =
@@ -42,14 +46,26 @@ public record ProviderControl(URI address) {
 
   /** Waits for requests that it holds or will take in late: they may still move money. */
   public Ledger ledger() {
-    if (!Pause.until(60, () -> summary().path("pending").asLong() == 0)) {
-      throw new IllegalStateException("The provider is still being called a minute after the load");
+    if (!awaitQuiet(List.of(this))) {
+      throw new IllegalStateException(STILL_CALLED);
     }
-    return get("/admin/ledger", ProviderControl::readLedger);
+    return ledgerNow(List.of(this));
   }
 
-  private static Ledger readLedger(InputStream in) {
+  /** False if one of the provider's machines still has a request pending after a minute. */
+  public static boolean awaitQuiet(List<ProviderControl> machines) {
+    return Pause.until(
+        60, () -> machines.stream().allMatch(m -> m.summary().path("pending").asLong() == 0));
+  }
+
+  /** The ledgers of the provider's machines as one, whether or not they still change. */
+  public static Ledger ledgerNow(List<ProviderControl> machines) {
     Ledger ledger = new Ledger();
+    machines.forEach(machine -> machine.get("/admin/ledger", in -> readInto(ledger, in)));
+    return ledger;
+  }
+
+  private static Ledger readInto(Ledger ledger, InputStream in) {
     try (MappingIterator<JsonNode> lines =
         JsonMapper.shared().readerFor(JsonNode.class).readValues(in)) {
       while (lines.hasNextValue()) {
