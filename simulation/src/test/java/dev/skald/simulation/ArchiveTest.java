@@ -262,6 +262,30 @@ class ArchiveTest {
   }
 
   @Test
+  void aFastClockThatIsSetAsItsNodeRestartsDoesNotTakeTheCutsAhead() {
+    play(
+        (stage, shop) -> {
+          List<Node> followers =
+              stage.cluster.topology().shardOf(0).nodes().stream()
+                  .map(stage.cluster::node)
+                  .filter(node -> !node.equals(stage.leader(0)))
+                  .toList();
+          Node fast = followers.getFirst();
+          fast.setClockError(600_000);
+          followers.getLast().crash();
+          stage.time.runFor(4000);
+          fast.crash();
+          fast.setClockError(0);
+          fast.start();
+          followers.getLast().start();
+          stage.time.runFor(8000);
+
+          assertThat(shop.chains().furthest()).isLessThanOrEqualTo(stage.time.trueMillis() + 1000);
+          assertThat(shop.lagMillis()).isLessThan(3000);
+        });
+  }
+
+  @Test
   void oneFastClockOfTwoDoesNotTakeTheCutsAhead() {
     play(
         (stage, shop) -> {

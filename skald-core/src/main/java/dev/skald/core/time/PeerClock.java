@@ -27,7 +27,7 @@ final class PeerClock {
   /** When the latest round trip began, though an earlier one may have given tighter ceilings. */
   long lastAskedAt = UNKNOWN;
 
-  /** Whether our monotonic clock may have stood still since then. */
+  /** Whether our monotonic clock may have stood still since then, or its wall clock been set. */
   boolean outdated;
 
   /** Whether its readings have leapt past the ceilings since then, and that has been reported. */
@@ -80,6 +80,14 @@ final class PeerClock {
       askedAt = asked;
       outdated = leapt = false;
     }
+  }
+
+  /**
+   * Gives up a ceiling that its latest reading, taken after {@code asked}, is far below. A fast
+   * clock that has been set would otherwise pass for a right one at the end of a slow link.
+   */
+  void doubtIfSetBack(long asked) {
+    outdated |= bounded() && reading - asked < mostAhead - DISPUTE_MILLIS;
   }
 
   /** Stands in for the ceiling from a leap until the next round trip, and is otherwise UNKNOWN. */

@@ -165,6 +165,7 @@ public final class ShardClock {
         echo != NO_STAMP && roundTrip >= 0 && roundTrip <= at - startedAt + 2 * ROUNDING_MILLIS;
     peer.echoed(echoed ? roundTrip - ROUNDING_MILLIS : UNKNOWN);
     stopwatch.heard(index, reading, stamp, echoed ? at - roundTrip : UNKNOWN);
+    peer.doubtIfSetBack(echoed ? at - roundTrip : at);
     if (echoed && at - roundTrip + ROUNDING_MILLIS >= wokeAt) {
       peer.bound(at - roundTrip);
       ownAheadWhenAsked = ownAhead;

@@ -387,6 +387,23 @@ class ShardClockTest {
     assertThat(clocks[leader].latest()).isGreaterThanOrEqualTo(time);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aFastPeerThatRestartsWithItsClockSetLeavesNoCeilingBehind(int leader) {
+    int peer = (leader + 1) % 3;
+    talk(leader, (leader + 2) % 3);
+    errors[peer] = 10 * MINUTE;
+    talk(leader, peer);
+    errors[peer] = 0;
+    start(peer);
+
+    clocks[leader].read(peer, frameOf(peer));
+    assertThat(clocks[leader].estimate(0).certain()).isFalse();
+
+    roundTrip(leader, peer, 0, 0);
+    assertThat(clocks[leader].estimate(0)).isEqualTo(new ShardClock.Estimate(time, time, true));
+  }
+
   /** Time passes, but not on the monotonic clocks of these nodes. */
   private void sleep(long millis, int... nodes) {
     time += millis;
