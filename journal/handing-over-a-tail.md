@@ -13,7 +13,26 @@ If the peer that had shared the last write had an old disk, that write was gone.
 | It sends any part of its log that a peer lacks | Modelled first. It needs hints, chunks and a second sender, and adds nothing: some peer has every known commit, or the shard already waits. |
 | **It sends the entries after its last known commit, in one message** | Chosen. A leader proposes one batch at a time, so one append holds all that matters. |
 
-Keeping an entry that never committed is also right, so the replica need not know which it has. [The manual](../docs/replication.md#lost-files) has the rule.
+Keeping an entry that never committed is also right, so the replica need not know which it has. These are the rules for lost files, with the tail among them:
+
+1. A replica whose store or log is missing, damaged or older than the other is **rebuilding** until it has caught up. Its log says so, even after a restart.
+2. A rebuilding replica goes only by peers that are not rebuilding. So does one that starts with an empty disk. A node that finds no log notes that in its folder until all its replicas have caught up, so a restart changes nothing.
+3. It clears nothing until it has heard enough from those, and one of them has every entry that it knows to be committed. Until then it reports the end of its log, so that they wait too.
+4. It then offers those peers its **tail**, which is its entries after the last known commit, unless one has it. It clears its log once a peer has synced the tail, or all have refused it.
+5. It counts an empty peer as heard only if it has lost nothing but its store, and the other peer has all of its log. A replica that has merely missed a split or a move is not held to this, nor to rule 2.
+
+So one such replica heals by itself. Two wait for each other until an operator puts the files back, whether they lost them at once or in turn. So does one beside an empty disk, unless the third
+replica provably has everything. No commit is lost, because a replica that is not rebuilding has all that it helped to commit, and nobody gives up a copy until such peers have answered.
+
+An old copy of a whole disk can't tell, and must still be the only bad one. Beside a lost store, rule 3 makes the shard wait if that copy lacks a known commit.
+Rule 4 saves the last write, which may have committed too, since a log learns of a commit only with its next entry.
+
+A peer takes a tail only if that makes its log more up to date, as a vote would judge it. Its log is then a prefix of some leader's, with every commit that it had.
+The tail's end becomes the bar of both replicas. A member that is left out refuses, and a tail ends before any entry that changes who is out.
+Tails are sent only once the cluster writes format 6.
+
+No crash looks like a loss, because the log is written ahead of the store. A replica applies an entry only once it has synced it, logs a snapshot's index before installing it, and clears its log before deleting its store.
+Nor does a crash hide a loss. Before a damaged log is cut, `log/end` is made to name the segment that will carry the marks.
 It is gated on format 6, since 0.5.0 would drop the message and the sender would wait. It speaks of "a peer" and "all peers", and not of three. With five copies one peer's sync is still enough to keep the entry, but the model has not been run with five.
 
 ## What the model changed

@@ -56,7 +56,7 @@ From here on, a figure is from one run unless several are given. Some are from b
 ### With 43 million objects
 
 Forty million wallets and three million items, with 8 GiB for each node, and 20,000 checkouts a second. The disk had room for ten
-minutes, with `retainedLog` at 512 MiB. [The command](../docs/verify.md#benchmarks) is `bench rebuild --steady`.
+minutes, with `retainedLog` at 512 MiB. The command is `skald bench rebuild --cpus 0-3:4-7:8-11 --customers 40000000 --items 3000000 --steady 600 --memory-gib 8 --init=--set=retainedLog=512MiB --audit-one-in 100`.
 
 | minute ([plot](plots/steady.svg)) | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -20,7 +20,7 @@ Each was written down before any machine was borrowed for it.
 ## The first runs were no faster than 0.1.0
 
 The machines were AMD EPYC guests, 2 to 3 ms apart. Under load about a tenth of their time was stolen, and a few lost half. Their traffic goes through tunnels that run on
-their own cores at a high priority: a host that made 2,800 small writes a second used a third of a core in the node, and two thirds outside it. The method is in [Sizing](../docs/sizing.md).
+their own cores at a high priority: a host that made 2,800 small writes a second used a third of a core in the node, and two thirds outside it. The method is [below](#the-commands-and-the-run-that-the-manual-gives).
 These first runs, of bd39e769, kept 500 checkouts under way for each host, and each was made once.
 
 | for each host | checkouts a second | writes a second | 429s a second | shards that paced calls |
@@ -154,3 +154,34 @@ a second. Of its checkouts, 3,000 a second were all for one item. A host died, t
 | A backup | It had taken no cut after four minutes, since some shard was always too slow to answer. |
 
 The average host had 6% of its time idle, and a fifth stolen. Its network took more of the core than its node did.
+
+## The commands, and the run that the manual gives
+
+The machines' speeds differed by a factor of two or more, and under load they lost about a tenth of their time to their neighbours.
+
+Twelve hosts were set as above. The provider spoke HTTP/2, with a median of 300 ms and a p99 of 1.5 s. The 43 million objects were written first, in about 90 s. Then each of four clients ran:
+
+```sh
+skald verify drive --nodes $NODES --run p --client c1 --history h1 --checkouts-only --supplied --warm-up 60 --seconds 930 \
+  --customers 40000000 --items 3000000 --rate 6250 --events 50000 --reminders 500000 --due $DUE
+```
+
+| period | checkouts' median p50, ms | p99 for each 10 s, ms |
+| --- | --- | --- |
+| Twelve hosts | 97 | 156 to 6,357, with a median of 303 |
+| A host dies, with a gap in service of 1.5 s | 123 | 938 to 2,589 |
+| Eleven hosts | 123 | 266 to 791 |
+| Its replicas are rebuilt | 186 | A median of 3,800. At worst, 95% finished. |
+
+Of 22.8 million checkouts, 37,753 were refused and none was dropped. Of 182 million events, 1.7 million were refused. The last reminder fired after 19 s.
+This is the better of two runs, on the quickest twelve of sixteen machines. The other had a p50 of 141 to 377 ms, and a fault of a client machine spoilt its last five minutes.
+
+With keys placed by prefix, a run of 70 s over a million wallets ended with a p50 of 80 to 91 ms, and a p99 of 154 to 188. Its first 40 s had p99s of up to 6 s.
+
+Hosts of 2 cores had one loop and one shard each, and no routers. They ran flat out with 750 checkouts under way for each. Items were equally popular and 98% of checkouts needed no card, so that neither a hot item nor the
+provider set the limit. The same machines ran as one cluster of 100, and as eight of 12. Each figure is for the last 30 s of a run of 100 s, or of 70 s among 12.
+
+```sh
+skald verify drive --nodes $FOUR_NODES --run c1 --client c --history h --checkouts-only --even-items \
+  --wallet-only 0.98 --flat-out 3000 --seconds 100
+```

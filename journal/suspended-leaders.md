@@ -17,7 +17,18 @@ was lost within 1.5 s of the suspension's start. [The bug's note](bugs/suspended
 
 ## The rules
 
-[The manual](../docs/replication.md#a-suspended-leader) states them. What made them simple:
+1. **A follower takes no uncommitted entry from a leader that has not heard from it within a second.** Each frame echoes the receiver's monotonic clock, which shows that. On a slower link, the echo must be of a reading from after the link became that slow.
+2. **A leader steps down when a peer's clocks show that its own have stood still.** The answer to a refused entry shows it. A peer that restarts with a later clock looks the same, and costs an election or two.
+3. **A replica that wins an election replaces the entries at the end of its log that it proposed, and did not commit.** No other leader has committed them, or this log would have lacked that leader's first entry, and lost.
+
+None of these adds a message to a commit. Rule 3 needs the process that proposed the entries: after a restart they may have committed beside a disk that has gone back, and must be kept.
+So a leader also asks a peer for the time before it proposes a turn that read the clock, or a move's last batch.
+
+An entry from the past can still commit after a restart, or after a suspension of under a second. So a shard keeps its **gaps**: dates that it does not trust. What began at such a date counts from the gap's end.
+A leader notes one when it finds that its clocks have stood still. For a leader's last batch, the entry that opens the next term says when a follower took it, and the batch counts from then.
+After a restart, a batch that two disks hold is trusted. One that only the new leader holds counts from the election: no client has heard of it, unless a disk was lost too.
+
+What made the rules simple:
 
 - **A follower need not judge an entry's date.** It asks only whether the leader had heard from it lately, by the echo that every frame already carries. So no wall clock is involved, and nothing new is sent. A refusal is the answer that a full follower gives.
 - **The withdrawal needs no clock.** A leader that is deaf on waking steps down before it has learnt anything. So every leader that is elected again withdraws what it left open. Any other winner might have lacked those entries anyway.

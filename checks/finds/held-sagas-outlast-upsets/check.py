@@ -13,7 +13,7 @@ from shoppers import each
 
 lost, new = [f"o{n}" for n in range(20)], [f"o{n}" for n in range(20, 30)]
 refunded, everyone = set(lost[::5]), lost + new
-manual = open(CHECKOUT + "/docs/backup.md").read()
+manual = open(CHECKOUT + "/docs/restore.md").read()
 
 
 def check_out(name, country="GB", wait=0):

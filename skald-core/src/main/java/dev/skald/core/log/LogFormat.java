@@ -13,6 +13,19 @@ import org.jspecify.annotations.Nullable;
  * The bytes of a segment: a header block, then frames of records. Each frame starts on a block and
  * is synced before the next is written. Checksums cover the segment's random salt and the offset,
  * so nothing left from a file's earlier use can pass for new.
+ *
+ * <p>Numbers are big-endian, and a block is 4 KiB. These are the fields, with their bytes:
+ *
+ * <ul>
+ *   <li>Header: "SKLG" 4, version 4, sequence 8, salt 8, capacity 4, checksum 4, and an optional
+ *       mark 4 that the file is at least as long as its capacity.
+ *   <li>Frame: salt 8, length 4, checksum 4, and then records.
+ *   <li>Record: checksum 4, payload length 4, kind 1, shard 4, term 4, previous term or vote 4,
+ *       index 8, committed index 8, and the payload.
+ * </ul>
+ *
+ * <p>A segment's first record is its opening, which holds every replica's term, vote, marks and
+ * range of entries, and the index of the segment before.
  */
 final class LogFormat {
   static final int SEGMENT_HEADER = 36;

@@ -1,5 +1,5 @@
 /**
  * A node's write-ahead log, which all its replicas share. {@link dev.skald.core.log.WriteAheadLog}
- * is the way in, and docs/storage.md gives the format.
+ * is the way in, and {@code LogFormat} gives the format.
  */
 package dev.skald.core.log;

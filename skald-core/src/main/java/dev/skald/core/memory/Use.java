@@ -2,7 +2,7 @@ package dev.skald.core.memory;
 
 /**
  * What a node holds in proportion to its load. Each has a {@link Budget} to itself, so that nothing
- * waits for memory which only its own progress could free. docs/configuration.md mirrors this.
+ * waits for memory which only its own progress could free.
  */
 public enum Use {
   /** Committed batches that await a checkpoint. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A replica's part in passing its shard from one Raft group to the next. Once the last batch has
  * committed, it polls the members of the next group, and announces that group when a quorum of its
- * members holds the batch. The argument is in docs/replication.md.
+ * members holds the batch. The argument is in journal/moving-replicas.md.
  */
 public final class Reconfiguration {
   /** Starts the last batch's entry, where a plain batch has the version of its format. */

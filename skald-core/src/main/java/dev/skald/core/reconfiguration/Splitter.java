@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * A leader's part in halving its shard: it stops running turns, commits a last batch for the whole,
- * and then makes the {@link SplitEntry} entry. The argument is in docs/replication.md.
+ * and then makes the {@link SplitEntry} entry. The argument is in journal/splitting.md.
  */
 public final class Splitter {
   /** An order lapses unless the directory repeats it within this time. */

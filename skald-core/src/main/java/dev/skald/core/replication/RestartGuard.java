@@ -15,7 +15,7 @@ import java.util.TreeSet;
  * below the peers' highest term, the floor. Any commit that it helped is in a peer's log, so until
  * it has synced as much as the best of theirs, the bar, it votes as if its log were the bar, and
  * does not campaign. Its {@link Inquiry} says which reports are enough. The full argument is in
- * docs/replication.md.
+ * journal/restart-guard.md.
  */
 final class RestartGuard {
   /** More terms than a lost peer could have run through unnoticed. */

@@ -2,7 +2,7 @@ package dev.skald.node.config;
 
 /**
  * How a node's {@code memory}, which bounds its whole process, is divided. The table in
- * docs/configuration.md mirrors this.
+ * docs/configuration.md sums this up.
  *
  * @param router whether the node has no replicas, and so gives their memory to its traffic
  */
