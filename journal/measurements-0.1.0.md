@@ -106,7 +106,7 @@ accept a higher rate after an outage.
 ### Bad days
 
 No run broke a promise, but **several targets are missed**. The machine's neighbours took from none to five of its 32 cores, and a run is marked "busy" where they took about one or more.
-Its capacity was 31,000 to 52,000 checkouts a second where it was measured. Runs in one row may be of builds a few commits apart. Audits read back a sample of the rows (`--audit-one-in`). [The targets](../docs/verify.md#targets-of-the-bad-days) have their reasons.
+Its capacity was 31,000 to 52,000 checkouts a second where it was measured. Runs in one row may be of builds a few commits apart. Audits read back a sample of the rows (`--audit-one-in`). [The targets](../docs/verify.md#benchmarks) have their reasons.
 
 | scenario | result | target |
 | --- | --- | --- |
@@ -147,7 +147,7 @@ The peak is 25,000 checkouts and 200,000 events a second, and 2 million reminder
 **The day is extrapolated from 15 minutes**, after which a replica held about 0.8 GB. The disk's figure allows for keys that outlive
 their retention, for [compaction](../docs/storage.md#sizes), and for a dead host's share. After a day a host would hold far more
 than its memory, so reads of cold objects and new keys would go to the disk, and a rebuild would copy 66 GB for each replica.
-Cold reads have been [measured](../docs/storage.md#measurements) only on a small scale. A shorter `retention` cuts the disk in proportion.
+Cold reads have been [measured](../docs/storage.md#more-data-than-memory) only on a small scale. A shorter `retention` cuts the disk in proportion.
 
 For another load, add up these, and multiply by three copies. They are the growth of one node's stores under each load alone.
 

@@ -36,7 +36,7 @@ A committed entry's term is known only while it is in the cache. For an older on
 its place from a later term. Two histories that reuse a term can't be told apart here, nor can a snapshot that ends past the commit index be compared with anything.
 
 We tried it on real nodes, by rolling all three disks back, running on, and returning one true disk. In one shard of three the true disk's log won the election, and both other replicas halted, so the shard stopped.
-The other two shards went on with no replica halted, so the checks are no guard against mixing histories. That takes [their identities](../docs/histories.md).
+The other two shards went on with no replica halted, so the checks are no guard against mixing histories. That takes [their identities](../docs/restore.md#a-node-that-will-never-return).
 
 ## Cost
 

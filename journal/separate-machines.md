@@ -335,7 +335,7 @@ provider 1.74 times its normal rate.
 
 ## Fuzzing
 
-Each [target](../docs/fuzzing.md) ran for ten minutes: 79 million inputs for messages, 80 million for replication, 7 million
+Each [target](../docs/verify.md#fuzzing) ran for ten minutes: 79 million inputs for messages, 80 million for replication, 7 million
 for batches, 10 million for the log and 580,000 for snapshots, before the directory and splits were added; and 240,000
 for frames both before and, at 2e7d446, after.
 

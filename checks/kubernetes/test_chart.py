@@ -1,4 +1,4 @@
-"""Follows docs/kubernetes.md with real nodes, in a namespace that enforces the restricted pod policy."""
+"""Follows docs/containers.md with real nodes, in a namespace that enforces the restricted pod policy."""
 
 import json
 import os

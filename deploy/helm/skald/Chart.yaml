@@ -1,6 +1,6 @@
 apiVersion: v2
 name: skald
-description: A Skald cluster that runs your application. See docs/kubernetes.md.
+description: A Skald cluster that runs your application. See docs/containers.md.
 type: application
 version: 0.6.0
 appVersion: 0.6.0

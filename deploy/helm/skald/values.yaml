@@ -1,4 +1,4 @@
-# docs/kubernetes.md explains these.
+# docs/containers.md explains these.
 
 # Your image, built from deploy/Dockerfile. Required.
 image: ""

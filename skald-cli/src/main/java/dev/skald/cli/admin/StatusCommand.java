@@ -167,7 +167,7 @@ public final class StatusCommand extends ClusterCommand {
     List<JsonNode> reachable = nodes.stream().filter(StatusCommand::reachable).toList();
     if (reachable.stream().map(node -> node.path("history")).distinct().count() > 1) {
       screen.line("");
-      screen.line("Nodes of different histories ignore each other. See docs/histories.md.");
+      screen.line("Nodes of different histories ignore each other. See docs/restore.md.");
       screen.table(reachable, Column.field("NODE", "name"), Column.field("HISTORY", "history"));
     }
   }

@@ -35,7 +35,7 @@ import picocli.CommandLine.Option;
 public final class ClusterOptions {
   static final int MOST_WITHOUT_ROUTERS = 64;
   static final String NEEDS_ROUTERS =
-      "A cluster of over " + MOST_WITHOUT_ROUTERS + " nodes needs routers (docs/routers.md).";
+      "A cluster of over " + MOST_WITHOUT_ROUTERS + " nodes needs routers (docs/cluster.md).";
 
   private static final int DEFAULT_NODES = 3;
   private static final int DEFAULT_PORT = 9000;
