@@ -342,6 +342,7 @@ an entry says so if its bug is still open. The independent testers are models.
 ## Schedules and time
 
 - [A fast clock that had been set left its ceiling behind](set-clock-leaves-its-ceiling.md)
+- [The feed from a past time missed a saga that had ended after it](feed-from-time-misses-outcome.md)
 - [A short interval lost occurrences](short-interval-drops-occurrences.md)
 - [Occurrences behind a failing schedule never fired](waiting-occurrences-never-fire.md)
 - [A schedule forgot an outage if its first firing afterwards failed](outage-forgotten-after-failed-firing.md)

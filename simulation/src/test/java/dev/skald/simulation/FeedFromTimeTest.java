@@ -2,9 +2,11 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.simulation.lab.Trip;
 import dev.skald.testkit.cluster.FeedReader;
 import dev.skald.testkit.cluster.Node;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -43,6 +45,36 @@ class FeedFromTimeTest {
             assertThat(new FeedReader("tape", from, stage.client::askOk).catchUp())
                 .isEqualTo(
                     all.stream().dropWhile(each -> each.path("time").asLong() < from).toList());
+          }
+        });
+  }
+
+  @Test
+  void aSlowClockHidesNoSagaThatEndedFromThenOn() {
+    Stage.play(
+        1,
+        stage -> {
+          String type = Trip.DIRECT.name();
+          FeedReader whole = new FeedReader(type, stage.client::askOk);
+          Node slow = stage.leader(0);
+          stage.others(slow).getFirst().crash();
+          stage.time.runFor(3000);
+          slow.crash();
+          stage.time.runFor(5000);
+          slow.setClockError(-4000);
+          slow.start();
+          for (int trip = 0; trip < 3; trip++) {
+            stage.startTrip("trip" + trip, "account");
+            stage.awaitEnd(Trip.DIRECT, "trip" + trip);
+            stage.time.runFor(700);
+          }
+
+          List<JsonNode> all = whole.catchUp();
+          assertThat(all).hasSize(3);
+          for (int first = 0; first < all.size(); first++) {
+            long from = all.get(first).path("endedAt").asLong();
+            assertThat(new FeedReader(type, from, stage.client::askOk).catchUp())
+                .isEqualTo(all.subList(first, all.size()));
           }
         });
   }

@@ -55,6 +55,11 @@ public final class ChangeFeed {
   /** Makes what a reader sees of a change. */
   public interface View {
     JsonObject of(Change change) throws Failure;
+
+    /** The time that the reader sees on it, and so may begin at. */
+    default long timeOf(Change change) {
+      return change.stored.time();
+    }
   }
 
   private final BatchContext context;
@@ -113,10 +118,12 @@ public final class ChangeFeed {
           if (object != null
               && object.hash() >= cursor.from()
               && object.hash() < end
-              && object.type().equals(type)
-              && (since == 0 || stored.time() >= since)) {
-            since = 0; // An object's later entries must follow, however they are dated.
-            entries.add(view.of(new Change(object, stored)));
+              && object.type().equals(type)) {
+            Change change = new Change(object, stored);
+            if (since == 0 || view.timeOf(change) >= since) {
+              since = 0; // An object's later entries must follow, however they are dated.
+              entries.add(view.of(change));
+            }
           }
         }
       }

@@ -82,12 +82,23 @@ final class OutcomeFeed {
           ResultCode.GONE,
           "a build that leaves these outcomes out of the feed has run since this cursor or time; scan the sagas again");
     }
-    return feed.page(
-        type,
-        context.settings.retention(),
-        cursor,
-        limit,
-        change -> describe.apply(ended(change.owner())));
+    return feed.page(type, context.settings.retention(), cursor, limit, outcomes(describe));
+  }
+
+  private ChangeFeed.View outcomes(Describer describe) {
+    return new ChangeFeed.View() {
+      @Override
+      public JsonObject of(ChangeFeed.Change change) throws Failure {
+        return describe.apply(ended(change.owner()));
+      }
+
+      /** While two clocks disagree, the journal goes by the earlier and the saga by the later. */
+      @Override
+      public long timeOf(ChangeFeed.Change change) {
+        SagaRow saga = store.load(change.owner());
+        return saga == null ? ChangeFeed.View.super.timeOf(change) : saga.phaseAt;
+      }
+    };
   }
 
   private SagaRow ended(Address address) throws Failure {
