@@ -220,8 +220,11 @@ public final class BackupCommand extends FolderCommand {
     Map<Integer, String> manifests = new TreeMap<>();
     builds.nodes().forEach(node -> manifests.put(node.id(), node.build()));
     Set<RunningCode.Reported> running = new HashSet<>();
-    for (int node : cut.shards().stream().map(ShardCut::node).distinct().toList()) {
-      JsonNode view = client.viewOf(node);
+    List<Integer> keepers = cut.shards().stream().map(ShardCut::node).distinct().toList();
+    List<JsonNode> views = client.viewsOf(keepers);
+    for (int i = 0; i < keepers.size(); i++) {
+      int node = keepers.get(i);
+      JsonNode view = views.get(i);
       cluster.requireOwn(view);
       running.add(
           new RunningCode.Reported(

@@ -61,9 +61,9 @@ final class CutClient implements Backup.Cluster, CutFiles.Source, AutoCloseable 
         : Optional.empty();
   }
 
-  /** What a node says of itself. */
-  JsonNode viewOf(int node) throws IOException {
-    return Json.tree(sendTo("GET", node, "/v1/admin/node").body());
+  /** What each says of itself, in order. A busy host can take a tenth of a second to say it. */
+  List<JsonNode> viewsOf(List<Integer> ids) throws IOException {
+    return Attempts.atOnce(ids, node -> Json.tree(sendTo("GET", node, "/v1/admin/node").body()));
   }
 
   @Override
