@@ -164,7 +164,7 @@ final class Dialer extends ChannelInboundHandlerAdapter {
   private void timeOutIf(boolean stillWaiting) {
     if (stillWaiting) {
       opened.completeExceptionally(
-          connection != null
+          connection != null && !pool.spokeHttp2()
               ? new NoHttp2Exception(pool.origin)
               : new ConnectException(pool.peer() + " did not accept a connection in time"));
     }

@@ -213,7 +213,7 @@ final class HttpCaller {
     seconds++;
     shortOfConnections = false;
     int idleSeconds = Math.max(connections, pools.size()) < maxConnections ? IDLE_SECONDS : 1;
-    wanting.removeIf(pool -> !pool.hasWaiting());
+    serveSoon();
     pools.values().removeIf(pool -> pool.closeIdle(idleSeconds));
     poolsByService.clear();
     pools.values().forEach(pool -> poolsByService.merge(pool.service, 1, Integer::sum));

@@ -26,6 +26,14 @@ final class Pool {
   /** After a time-out, a connection that has been silent for this long is presumed dead. */
   private static final long SILENT_MILLIS = 2000;
 
+  /**
+   * It may have so many dials under way, and more only while they succeed promptly. Beyond that it
+   * makes one a second, or a service that can't accept connections would get a dial for each call.
+   */
+  private static final int LEAST_DIALS = 16;
+
+  private static final long SLOW_DIAL_MILLIS = 1000;
+
   /** Where an origin is, and how to speak to it. Finding out may block. */
   record Route(List<InetAddress> addresses, List<SslContext> tls) {}
 
@@ -54,7 +62,12 @@ final class Pool {
 
   private @Nullable Route route;
   private Protocol protocol;
+
+  /** Whether its last connection spoke HTTP/2. Silence then means that the service is slow. */
+  private boolean spokeHttp2;
+
   private int dialing;
+  private int mostDials = LEAST_DIALS;
   private long dialedAt;
   private int preferredAddress;
 
@@ -174,7 +187,8 @@ final class Pool {
     }
     // One connection may turn out to carry them all, unless it has died with the others.
     int useful = !multiplexes() ? waiting.size() : dialedAt < trustedFrom ? dialing + 1 : 1;
-    if (route == null || dialing >= useful || !caller.mayConnect(this)) {
+    boolean tooMany = dialing >= mostDials && HttpCaller.millis() - dialedAt < SLOW_DIAL_MILLIS;
+    if (route == null || dialing >= useful || tooMany || !caller.mayConnect(this)) {
       return false;
     }
     dialing++;
@@ -194,11 +208,12 @@ final class Pool {
    */
   private void dial(Route to, int choice, int tries, int tls) {
     InetAddress address = to.addresses.get(choice % to.addresses.size());
+    long began = HttpCaller.millis();
     Dialer.dial(caller.loop, this, address, origin.tls() ? to.tls.get(tls) : null, tries == 1)
         .whenComplete(
             (connection, failure) -> {
               if (failure instanceof Dialer.NoHttp2Exception && triesPlainHttp2()) {
-                protocol = Protocol.ONLY_HTTP_1;
+                protocol = spokeHttp2 ? Protocol.HTTP_1 : Protocol.ONLY_HTTP_1;
                 dial(to, choice, tries, tls);
                 return;
               }
@@ -213,6 +228,8 @@ final class Pool {
                 dial(to, choice + 1, tries - 1, preferredTls);
                 return;
               }
+              boolean prompt = failure == null && HttpCaller.millis() - began < SLOW_DIAL_MILLIS;
+              mostDials = prompt ? Math.clamp(2L * dialing, mostDials, mostDials + 1) : LEAST_DIALS;
               dialing--;
               caller.connections--;
               if (failure == null) {
@@ -226,8 +243,9 @@ final class Pool {
   }
 
   private void opened(ServiceConnection connection) {
+    spokeHttp2 = connection instanceof Http2Connection;
     if (origin.tls()) {
-      protocol = connection instanceof Http2Connection ? Protocol.HTTP_2 : Protocol.HTTP_1;
+      protocol = spokeHttp2 ? Protocol.HTTP_2 : Protocol.HTTP_1;
     }
     open.add(connection);
     caller.connections++;
@@ -275,6 +293,10 @@ final class Pool {
     if (!origin.tls() && proxy == null && protocol == Protocol.HTTP_1) {
       protocol = Protocol.HTTP_2;
     }
+  }
+
+  boolean spokeHttp2() {
+    return spokeHttp2;
   }
 
   boolean triesPlainHttp2() {

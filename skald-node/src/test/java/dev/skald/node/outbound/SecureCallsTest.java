@@ -312,6 +312,34 @@ class SecureCallsTest {
     assertThat(connections).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aServiceThatIsTooBusyForANewConnectionIsNotTakenToHaveLostHttp2(boolean hangsUp)
+      throws Exception {
+    URI uri =
+        serve(
+            "http",
+            channel -> {
+              int number = connections.size();
+              if (number == 3 && hangsUp) {
+                channel.pipeline().addLast(new HangUp());
+              } else if (number == 1 || (number == 4 && hangsUp)) {
+                speakHttp1(channel);
+              } else if (number != 3) {
+                speakHttp2(channel, 1000);
+              }
+            });
+    assertEchoes(uri, 1);
+    assertEchoes(uri, 100);
+    connections.get(1).close().sync();
+    while (connections.size() < 3) {
+      post(uri).handle((answer, failure) -> 0).get();
+    }
+
+    assertEchoes(uri, 100);
+    assertThat(connections).hasSize(hangsUp ? 5 : 4);
+  }
+
   @Test
   void httpsGoesThroughAProxysTunnel() throws Exception {
     URI uri = serveHttp2(1000);
@@ -675,6 +703,13 @@ class SecureCallsTest {
         setUp.accept(channel);
       }
     };
+  }
+
+  private static final class HangUp extends SimpleChannelInboundHandler<Object> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object bytes) {
+      context.close();
+    }
   }
 
   private final class Echo extends SimpleChannelInboundHandler<FullHttpRequest> {

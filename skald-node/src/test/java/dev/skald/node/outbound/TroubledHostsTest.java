@@ -66,6 +66,19 @@ class TroubledHostsTest {
     expectConnections(provider, 5);
   }
 
+  @Test
+  void aHostThatAcceptsNoConnectionsIsNotDialedForEveryRequest() throws Exception {
+    ServerSocket full = new ServerSocket(0, 1, LOOPBACK);
+    sockets.add(full);
+    for (int i = 0; i < 200; i++) {
+      send("pay", "pay", full);
+    }
+    CompletableFuture<Integer> connections = new CompletableFuture<>();
+    var unused = loops.first().after(900, () -> connections.complete(caller.connections));
+
+    assertThat(connections.get()).isLessThan(MOST_CONNECTIONS * 3 / 4);
+  }
+
   private InetAddress[] resolve(String host) {
     if (host.startsWith("dead")) {
       testEnded.join(); // As a resolver does, it ignores interrupts.
