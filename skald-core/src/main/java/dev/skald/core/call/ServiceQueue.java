@@ -446,7 +446,7 @@ final class ServiceQueue implements Row {
     return residents[kind.ordinal()] + Math.max(rows[kind.ordinal()], isCounting() ? 1 : 0);
   }
 
-  private int size(CallLine line) {
+  int size(CallLine line) {
     return Math.max(line.count, isCounting() ? 1 : 0);
   }
 

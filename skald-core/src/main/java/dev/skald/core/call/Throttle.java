@@ -3,6 +3,7 @@ package dev.skald.core.call;
 import dev.skald.core.call.pacing.BodyBudget;
 import dev.skald.core.context.Context;
 import dev.skald.core.memory.Use;
+import dev.skald.core.pace.Backlog;
 import dev.skald.core.pace.Pacer;
 import dev.skald.core.pace.ServicePace;
 import dev.skald.core.state.Key;
@@ -284,18 +285,35 @@ final class Throttle {
                 .anyMatch(line -> calls.firstDue(line) != null && windowOf(line).open(now)));
   }
 
-  private boolean heldCallsAwaitPace(long now) {
-    for (int i = 0; calls.hasRowsToTry() && i < HELD.length; i++) {
-      for (CallLine line : calls.lines(HELD[i])) {
-        if (calls.firstDue(line) != null
-            && windowOf(line).open(now)
-            && mayRisk(HELD[i], windowOf(line))
-            && old.anyMayGo(line, now)) {
-          return bodies.hasRoom();
+  /** Calls that keep failing are no backlog, until their line has begun to succeed. */
+  private Backlog backlog(long now) {
+    if (!calls.hasRowsToTry()) {
+      return Backlog.NONE;
+    }
+    int behind = 0;
+    long longest = 0;
+    boolean waits = false;
+    boolean sound = false;
+    for (CallQueue queue : HELD) {
+      for (CallLine line : calls.lines(queue)) {
+        Key first = calls.firstDue(line);
+        if (first == null) {
+          continue;
+        }
+        Window window = windowOf(line);
+        long waited = context.passed() - calls.due(first);
+        if (waited > ServicePace.HOLD_UP_MILLIS
+            && (queue != CallQueue.FAILING || window.sound(now))) {
+          behind += calls.size(line);
+          longest = Math.max(longest, waited);
+        }
+        if (window.open(now) && mayRisk(queue, window) && old.anyMayGo(line, now)) {
+          waits = bodies.hasRoom();
+          sound |= waits && window.sound(now);
         }
       }
     }
-    return false;
+    return new Backlog(behind, longest, waits, sound);
   }
 
   void refused(int saga) {
@@ -543,7 +561,7 @@ final class Throttle {
       overdue = Math.max(overdue, window.overdue(now));
       full |= refused ? window.troubled(now) : window.congested(now);
     }
-    pacer.tick(silenceMillis, overdue, full, heldCallsAwaitPace(now), now);
+    pacer.tick(silenceMillis, overdue, full, backlog(now), now);
     calls.savePace(pacer.state(now));
     refused = false;
   }

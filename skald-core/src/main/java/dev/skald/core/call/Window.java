@@ -115,6 +115,11 @@ final class Window {
     return (double) Integer.bitCount(failures) / Integer.SIZE;
   }
 
+  /** Whether its calls are answered as promptly as usual, and seldom fail. */
+  boolean sound(long now) {
+    return overdue(now) == 0 && failingShare() < 1 / (1 + OVERLOAD_COST);
+  }
+
   boolean troubled(long now) {
     return closed() || congested(now);
   }

@@ -205,9 +205,8 @@ public final class Pacer {
    *     begins when it answers, so that one which stays down paces no work that does not need it.
    * @param overdue how many calls have been in flight for much longer than usual
    * @param serviceFull whether the service has no room for some action's new calls
-   * @param waits whether held-back calls wait only for the pace
    */
-  public void tick(long silence, int overdue, boolean serviceFull, boolean waits, long now) {
+  public void tick(long silence, int overdue, boolean serviceFull, Backlog backlog, long now) {
     heldUp(silence < silenceMillis ? silenceMillis : 0, now);
     heldUp(marked == 0 ? 0 : now - waitingSince - (long) usualCommitMillis, now);
     silenceMillis = silence;
@@ -220,7 +219,7 @@ public final class Pacer {
       pace.disturbed |= member.cutOff;
       pace.serviceSlow |= applies() && overdue > ownRate * HOLD_UP_MILLIS / 1000;
       pace.serviceFull |= serviceFull;
-      pace.setWaits(member, waits);
+      pace.setBacklog(member, backlog);
       pace.tick(now);
       measure();
     }

@@ -58,6 +58,12 @@ public final class ServicePace {
   /** Trouble that lasts longer than this has become normal. */
   private static final int MOST_SECONDS_SKIPPED = 120;
 
+  /** A backlog that the rate would not bring in so long, or in its own age, disproves the rate. */
+  private static final long EXPLAINED_MILLIS = 120_000;
+
+  /** Its pace then grows by this factor in each second in which the service is sound. */
+  private static final double SPEED_UP = 1.25;
+
   /** One shard's part. The pace's lock guards it. */
   static final class Member {
     final double share;
@@ -67,9 +73,9 @@ public final class ServicePace {
     /** Whether another shard is leaving its messages unconfirmed just now. */
     boolean cutOff;
 
-    /** Whether it has held-back calls that wait only for the pace, and how many have gone. */
-    boolean waits;
+    Backlog backlog = Backlog.NONE;
 
+    /** How many of its held-back calls have gone. */
     long turns;
 
     Member(double share, double savedRate) {
@@ -94,6 +100,9 @@ public final class ServicePace {
   private double rate;
 
   private double burstRate;
+
+  /** Whether the present backlog has disproved the rate. */
+  private boolean outgrown;
 
   // This second. All times are on the loops' clock.
   private long secondEnd;
@@ -224,17 +233,19 @@ public final class ServicePace {
         || member.turns <= leastTurns(member) + 1 + ceiling.burst() / members.size();
   }
 
-  void setWaits(Member member, boolean waits) {
-    if (waits && !member.waits) {
+  void setBacklog(Member member, Backlog backlog) {
+    if (backlog.waits() && !member.backlog.waits()) {
       member.turns = leastTurns(member);
     }
-    member.waits = waits;
+    member.backlog = backlog;
   }
 
   private long leastTurns(Member asker) {
     long least = Long.MAX_VALUE;
     for (Member other : members) {
-      least = other.waits && !other.equals(asker) ? Math.min(least, other.turns) : least;
+      if (other.backlog.waits() && !other.equals(asker)) {
+        least = Math.min(least, other.turns);
+      }
     }
     return least == Long.MAX_VALUE ? asker.turns : least;
   }
@@ -290,7 +301,7 @@ public final class ServicePace {
   void tick(long now) {
     boolean backlog = refusing;
     for (Member member : members) {
-      backlog |= member.waits;
+      backlog |= member.backlog.waits();
     }
     disturbed |= recovering || refusing;
     if (now >= secondEnd) {
@@ -313,18 +324,34 @@ public final class ServicePace {
     if (starved) {
       fault(starvedMillis, away, now);
     }
+    int arrived = 0;
+    int behind = 0;
+    long age = EXPLAINED_MILLIS;
+    boolean sound = false;
+    for (Member member : members) {
+      arrived += member.calls;
+      behind += member.backlog.calls();
+      age = Math.max(age, member.backlog.millis());
+      sound |= member.backlog.sound();
+    }
+    outgrown = applies && behind > 0 && (outgrown || behind > usual() * age / 1000);
+    if (outgrown) {
+      burstRate = Math.max(rate, burstRate) * (sound && !serviceSlow ? SPEED_UP : 1);
+    }
     if (!recovering) {
       boolean burst = demand - 3 * Math.sqrt(demand) > normal;
       // A backlog's rate never falls, or refusals for its sake would slow it further.
-      double held = backlog ? Math.max(rate, burstRate) : 0;
+      double held = backlog || outgrown ? Math.max(rate, burstRate) : 0;
       burstRate = Math.max(held, burst && !serviceSlow ? demand : 0);
     }
     // A first rate may be learnt in trouble, but not while part of the load is cut off.
     boolean calm = applies ? !disturbed && !serviceSlow : members.stream().noneMatch(m -> m.cutOff);
     skipped = calm ? 0 : skipped + 1;
     double seconds = Math.clamp(CALLS_AVERAGED / normal, LEAST_SECONDS, MOST_SECONDS);
+    // The rate is what a backlog drains by, so it does not fall until that has gone.
+    boolean kept = applies && behind > normal && arrived < STARVED * normal;
     for (Member member : members) {
-      if (skipped == 0 || skipped > MOST_SECONDS_SKIPPED) {
+      if (!kept && (skipped == 0 || skipped > MOST_SECONDS_SKIPPED)) {
         member.normal.addSecond(member.calls, seconds);
       } else {
         member.normal.skipSecond();

@@ -41,7 +41,7 @@ class ManyPacersTest {
       for (; nextCall <= now; nextCall += random.nextExponential() * 1000 / rate) {
         pacer.arrived(0, now);
       }
-      pacer.tick(0, 0, false, false, now);
+      pacer.tick(0, 0, false, new Backlog(0, 0, false, true), now);
     }
     long back = (long) CALM_MILLIS + gap;
     pacer =
@@ -63,7 +63,7 @@ class ManyPacersTest {
       for (; held > 0 && pacer.hasRoomForHeld(now); held--) {
         send(pacer, now, back);
       }
-      pacer.tick(0, 0, false, held > 0, now);
+      pacer.tick(0, 0, false, new Backlog(0, 0, held > 0, true), now);
     }
     assertThat(fresh + held).isZero();
   }

@@ -194,8 +194,8 @@ class PacerTest {
     int taken = 0;
     for (int i = 0; i < 5000; i++) {
       now++;
-      first.tick(0, 0, false, true, now);
-      second.tick(0, 0, false, true, now);
+      first.tick(0, 0, false, new Backlog(0, 0, true, true), now);
+      second.tick(0, 0, false, new Backlog(0, 0, true, true), now);
       taken += takeAll(first);
       if (secondTakes) {
         takeAll(second);
@@ -242,7 +242,7 @@ class PacerTest {
       for (int i = 0; i < rate * TICK_MILLIS / 1000; i++) {
         pacer.arrived(0, now);
       }
-      pacer.tick(silence, overdue, false, backlog, now);
+      pacer.tick(silence, overdue, false, new Backlog(0, 0, backlog, true), now);
     }
   }
 }
