@@ -223,6 +223,7 @@ Read these first. Every other entry follows, by subject.
 | [Tests that can fail](tests-that-can-fail.md) | Compile only what a planted bug changes, and name a test wherever seeds catch it rarely. |
 | [Sweeping seeds](seed-sweep.md) | One seed in 270,000 showed that a shard must resend even to itself. |
 | [A stranger's reading](a-strangers-reading.md) | The manual stated every rule, but never followed one request through them. |
+| [Halving the developers' manual](developers-manual.md) | Half of the words were for other readers, or repeated a rule's rare corners. |
 | [A review of the design](design-review.md) | An unchanged trace hash shows that a refactoring changed nothing that the simulation can see. |
 | [Packages, and the search for code to delete](packages.md) | Large packages could be cut along layers, but almost no code was dead or copied. |
 | [How much code the rules removed](size-of-the-rules.md) | An estimate that counts only what a rule deletes is wrong by what replaces it. |

@@ -1,4 +1,4 @@
-"""Stocks Tidewell with ropes, and buys them one by one. docs/python.md says how to run it.
+"""Stocks Tidewell with ropes, and buys them one by one. clients/python/README.md says how to run it.
 
 Every key and id comes from the run's name, so after a failure the same command goes on and buys nothing twice.
 """

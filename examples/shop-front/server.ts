@@ -1,4 +1,4 @@
-// A shop front that sells one lamp from Tidewell. docs/typescript.md says how to run it.
+// A shop front that sells one lamp from Tidewell. clients/typescript/README.md says how to run it.
 
 import { randomUUID } from "node:crypto";
 import { createServer } from "node:http";

@@ -1,11 +1,11 @@
-"""Runs the PayPal recipe as docs/providers.md prints it. The first request for a token gets 503, so no capture is sent.
+"""Runs the PayPal recipe of examples/providers. The first request for a token gets 503, so no capture is sent.
 The only capture so far is then declined. It fails if the sale waits for an operator. With CONTROL=1 the token comes at once."""
 import http.server
-import re
 import threading
 
 from harness import BASE, CHECKOUT, CONTROL, TMP, Cluster, javac, until, verdict
 from operating import QUICK_JVM
+from providers import provider_recipe
 
 asked = []
 
@@ -28,8 +28,7 @@ class PayPal(http.server.BaseHTTPRequestHandler):
 
 
 threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", BASE), PayPal).serve_forever, daemon=True).start()
-manual = open(CHECKOUT + "/docs/providers.md").read()
-recipe, service = re.search(r"(public record PayPal.*?)\n(Service\.of.*?)\n```", manual, re.S).groups()
+recipe, service = provider_recipe(CHECKOUT, "PayPal")
 with open(TMP + "/Shop.java", "w") as source:
     source.write(
         """import dev.skald.api.*; import java.net.URI; import java.time.*; import java.util.*; import java.util.concurrent.*;

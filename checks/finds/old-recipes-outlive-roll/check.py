@@ -1,5 +1,5 @@
 """A cluster of 0.5.0 runs its manual's recipes, and loses the answers to some payments and refunds. It then rolls to this build and
-this manual's recipes. A call with one request must go on under its key. One with two must be listed with both, and send no other.
+those of examples/providers. A call with one request must go on under its key. One with two must be listed with both, and send no other.
 OLD may name a built checkout of 0.5.0."""
 
 import collections
@@ -12,6 +12,7 @@ import threading
 
 from harness import BASE, CHECKOUT, JDK, TMP, Cluster, need, out, until, verdict
 from operating import QUICK_JVM, release, run
+from providers import provider_recipe
 
 SHOP = """import dev.skald.api.*; import java.net.URI; import java.time.*; import java.util.*; import java.util.concurrent.*;
 public class Shop {
@@ -65,12 +66,10 @@ class Providers(http.server.BaseHTTPRequestHandler):
 
 
 def compiled(checkout):
-    manual = open(checkout + "/docs/providers.md").read()
-    pattern = r"(public record %s\(.*?)\n(Service\.of.*?)\n```"
-    recipes = [re.search(pattern % name, manual, re.S) for name in ("Stripe", "Adyen", "PayPal")]
+    records, services = zip(*(provider_recipe(checkout, name) for name in ("Stripe", "Adyen", "PayPal")))
     folder = tempfile.mkdtemp(dir=TMP)
     with open(folder + "/Shop.java", "w") as source:
-        source.write(SHOP % ("\n".join(r[1] for r in recipes), BASE, ").service(".join(r[2] for r in recipes)))
+        source.write(SHOP % ("\n".join(records), BASE, ").service(".join(services)))
     out(
         JDK + "/bin/javac",
         "-proc:none",

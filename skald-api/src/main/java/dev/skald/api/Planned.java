@@ -135,7 +135,8 @@ public abstract sealed class Planned<I, R> implements Result.OfStep<R> {
 
     /**
      * Tries the work before it again under a new key, once for each of {@code waits}, and that long
-     * after the last refusal. The saga's deadline begins anew with each round.
+     * after the last refusal. The saga's deadline begins anew with each round. The step's function
+     * runs again for each, and may not read the results of steps that run alongside it.
      */
     public Single<I, W, R> retryRefusals(Duration... waits) {
       addRounds(own, reason -> true, waits);

@@ -15,7 +15,8 @@ public sealed interface Recurrence {
   /**
    * By the five time fields of crontab(5), or a nickname such as {@code @daily}. A local time that
    * daylight saving skips fires later by the length of the gap. One that it repeats fires the first
-   * time only, unless the schedule runs hourly or more than twice an hour.
+   * time only, unless the schedule runs hourly or more than twice an hour. A range such as {@code
+   * 0~30} picks one value at random, and keeps it if the same cron is set again.
    */
   static Recurrence cron(String expression, ZoneId zone) {
     return new Cron(expression, zone);

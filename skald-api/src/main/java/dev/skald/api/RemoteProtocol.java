@@ -6,7 +6,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Objects;
 
-/** Skald's side of the protocol in {@code docs/workers.md}. */
+/** Skald's side of the protocol in {@code clients/protocols.md}. */
 final class RemoteProtocol {
   static final String KEY = "webhook-id";
 

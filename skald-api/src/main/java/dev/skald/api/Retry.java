@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param firstDelay the wait after the first failure, which then doubles, with jitter
  * @param longestDelay where the doubling stops
  * @param timeout how long one attempt may take
- * @param maxAttempts after how many attempts a call that has no undo gives up, or 0 for never
+ * @param maxAttempts after how many attempts a call that has no undo gives up, or 0 for never. Each
+ *     {@code skald retry} grants it one more.
  */
 public record Retry(Duration firstDelay, Duration longestDelay, Duration timeout, int maxAttempts) {
   /** 100 ms doubling to 10 s, 10 s for each attempt, and no last attempt. */

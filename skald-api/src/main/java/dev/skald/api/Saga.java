@@ -73,7 +73,10 @@ public record Saga<I, O>(
     return childId(id, step, "");
   }
 
-  /** The same for one item of a {@link Plan#children} step. */
+  /**
+   * The same for one item of a {@link Plan#children} step: {@code ID~TYPE.STEP.ITEM}. In the item's
+   * name, {@code %} becomes {@code %25}, and {@code ~} becomes {@code %7E}.
+   */
   public String childId(String id, String step, String itemName) {
     for (Plan.Entry<I> entry : steps) {
       if (entry.name().equals(step) && entry.work() instanceof Children) {

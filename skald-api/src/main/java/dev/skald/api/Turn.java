@@ -93,6 +93,10 @@ public interface Turn<S> extends View {
    * whole turn is put off, and a client gets 429. A step may delete only after its saga's point of
    * no return.
    *
+   * <p>A schedule's turn that is put off holds up the object's later schedules. That saga's undo
+   * may move the deletion, if it is set for a single time. An undo that sets a later schedule again
+   * stalls unless it cancels that first, so to keep its occurrences, set it from an event.
+   *
    * @throws IllegalStateException in an undo, which should send its object an event that deletes it
    */
   void delete();

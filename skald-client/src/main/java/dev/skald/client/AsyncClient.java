@@ -39,6 +39,12 @@ import tools.jackson.databind.JsonNode;
  * <p>An object handles events and commands in the order in which they were passed here, whether or
  * not the earlier ones have been answered. A method blocks only while the client's queue is full.
  * Continuations run on the client's threads, and hold up other answers if they block.
+ *
+ * <p>If a write fails without effect, and not by a verdict on that call itself, the calls to its
+ * object that were passed before its future failed get 429. While they are repeated under their
+ * keys, a new call gets 429 too, until the future of the oldest that is left has failed. If the
+ * write's outcome is unknown, they get 412, since it might still arrive after them. Queries, and
+ * calls with the caller's own keys, slow an object's calls, since each batch then awaits the last.
  */
 public final class AsyncClient {
   private static final Pattern FRESH_KEY = Pattern.compile("[\\w-]{20}\\.[0-9a-z]{1,13}");

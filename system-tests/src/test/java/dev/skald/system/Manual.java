@@ -85,7 +85,14 @@ final class Manual {
     Path source = Files.writeString(folder.resolve("Examples.java"), IMPORTS + program);
     ByteArrayOutputStream errors = new ByteArrayOutputStream();
     String[] arguments = {
-      "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString()
+      "-proc:none",
+      "-cp",
+      System.getProperty("java.class.path"),
+      "-sourcepath",
+      "../examples/providers",
+      "-d",
+      folder.toString(),
+      source.toString()
     };
     int exit = ToolProvider.getSystemJavaCompiler().run(null, errors, errors, arguments);
     assertThat(exit).as("%s%n%s", page, errors.toString(UTF_8)).isZero();

@@ -28,7 +28,8 @@ import picocli.CommandLine;
  * <p>A page's examples are fragments, so each page that has Java has a program in {@code
  * src/test/manual} to hold them. There, the line {@code // example: TEXT} stands for the fragment
  * that starts with that text. Blank lines divide a block of code into fragments. The program's
- * {@code Examples.run} is then called with an empty folder.
+ * {@code Examples.run} is then called with an empty folder. It may use the classes of {@code
+ * examples/providers}.
  */
 @Timeout(240)
 class ManualTest {

@@ -24,7 +24,7 @@ import javax.crypto.spec.SecretKeySpec;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Runs the recipes of {@code docs/providers.md} on a real node against {@link MockProviders}, and
+ * Runs the recipes of {@code examples/providers} on a real node against {@link MockProviders}, and
  * audits the providers' ledger. {@link ManualTest} compiles them, and calls this.
  */
 public final class Recipes {
@@ -163,7 +163,8 @@ public final class Recipes {
     String event =
         """
         {"type": "refund.failed", "created": %d,
-         "data": {"object": {"id": "re_1", "payment_intent": "pi_1", "amount": 1500}}}"""
+         "data": {"object": {"id": "re_1", "payment_intent": "pi_1", "amount": 1500}}}\
+        """
             .formatted(now);
     Mac mac = Mac.getInstance("HmacSHA256");
     mac.init(new SecretKeySpec("whsec_test".getBytes(UTF_8), "HmacSHA256"));
@@ -207,7 +208,8 @@ public final class Recipes {
         """
         {"live": "false", "notificationItems": [{"NotificationRequestItem": {
           "eventCode": "%s", "pspReference": "%s", "success": "%s",
-          "eventDate": "2026-01-01T01:00:00+01:00"}}]}"""
+          "eventDate": "2026-01-01T01:00:00+01:00"}}]}\
+        """
             .formatted(event, reference, success);
     assertThat(postNotice("adyen:wrong", notice)).isEqualTo(401);
     assertThat(postNotice("adyen:secret", notice)).isEqualTo(200);

@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Serves {@code /v1/stream}, on which a client starts and awaits many sagas at once. Each is
- * answered when it is ready, whatever the others do. docs/http-api.md gives the format.
+ * answered when it is ready, whatever the others do. clients/protocols.md gives the format.
  */
 final class SagaStream implements WebSocket.Listener {
   private static final int START = 1;
