@@ -48,6 +48,20 @@ Ten planted bugs, `cut-*` and `split-has-no-stamp`, each have a test that catche
 
 `StarvedBackupTest` with `-Dskald.hosts=600` backed up 1,800 simulated shards at its first attempt, under 3,000 checkouts a second, while one host ran for 10 ms in every 150. The restored cluster had 20 writers' writes in order. That is one run, of 16 minutes.
 
+## The backup that copied nothing for a minute
+
+[Among 468 real hosts](where-the-time-goes.md), one of them starved, a backup to a folder had copied nothing after 56 s. We blamed the starved host: a notice that doubles, or a wait for its checkpoint. The hosts' records say otherwise.
+
+- The logs show one arming, and the cut 2 s after it.
+- Each host then served one request beyond its samples and leases. For the 2nd and the 101st host that was within 16 s of the cut, for the 251st within 31 s, and for the 401st and the last within 51 s.
+
+The command was asking each host which build it ran, one after another, at a tenth of a second each. It now asks all at once, as a backup to a bucket always did. The simulation has no such step, so `StarvedBackupTest` could not show it.
+`CutClientTest` does. This has not been run again at that size.
+
+`backup-ends-beside-starved-host` keeps the directory's leader at a sixth of its time throughout, among six real nodes on three cores. A backup of 120 MB took 8 s to a folder and 15 s to a bucket, each at its first attempt, and both restored rightly. That is one run.
+
+Copies still begin only when every shard has saved its cut, and a starved host still sends its own files. Both delay only the backup, and its followers' files would share nothing with the last one.
+
 ## Order under any clocks
 
 0.5.0's hold kept a client's order whatever the clocks said. The timed cut needs shards' times to be within 30 ms, which fails only if two of one shard's clocks are wrong and the cluster has more nodes than copies.
@@ -59,6 +73,8 @@ We looked for a way to have both, by argument alone. A coordinator can't tell a 
 | Widen it only when the answers prove a spread | It misses any error below the slowest round, so the promise would keep its condition. |
 | Hold until the coordinator releases, for 250 ms at most | It is whole on a quick cluster. But one slow shard then costs all the others 250 ms. |
 | Tell each shard a delay, and have it wait out its own round trip | It is whole with no global pause, and is the one to build if this matters. Each shard needs its own timed exchange, and a change of leader must spoil the attempt again, as it did at 450 hosts. |
+
+We looked again before the release, for a small rule. Falling back to the hold when the answers prove a spread is the second row again, and would keep the hold's code for good. So the condition stays, and the changelog says so.
 
 `HeldCutTest`'s order case had stopped catching a missing hold, since the simulated coordinator now asks all shards at once. It asks them in turn again, and the planted bug names it as before.
 

@@ -165,7 +165,7 @@ The provider was one machine with all 25,000 calls a second in its tunnel, and a
 - **The first wave cost little,** where it had cost a p99 of 1.1 s. The later ones can't be judged, since the provider slowed.
 - **The slow trio was rested 8 to 10 s after it slowed,** led again on trial after two minutes, and took its copies back a minute later. Its p99 missed 500 ms throughout.
 - Another 20 rests were of hosts that we had not slowed, but for one. Hosts were also judged slow 762 times, so that is still frequent.
-- **A backup began during the stocking, with one host at a sixth of its core for 70 s.** It had copied nothing after 56 s, and ended after 87 s with all 468 shards and 1.6 GB. So it succeeded, but we did not show that it ends while a host stays starved.
+- **A backup began during the stocking, with one host at a sixth of its core for 70 s.** It had copied nothing after 56 s, and ended after 87 s with all 468 shards and 1.6 GB. So it succeeded, but we did not show that it ends while a host stays starved. [The wait had another cause](timed-cut.md#the-backup-that-copied-nothing-for-a-minute).
 
 ### The collapse
 
