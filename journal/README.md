@@ -192,6 +192,7 @@ Read these first. Every other entry follows, by subject.
 | [Dealing connections](dealing-connections.md) | A death at the peak was slow because the busiest loops also served clients. We had blamed the compiler. |
 | [Cold nodes](cold-nodes.md) | A power cut is a race for the quick compiler, and a returning node must run the real code before it leads. |
 | [Leading under load](leading-under-load.md) | A hand-over passes late answers on, and a node takes shards only as it proves that it has room. |
+| [Warming up by the load](warming-up-by-load.md) | A node trains for as long as its load calls for, and takes clients long before it leads. |
 | [Warm start](warm-start.md) | A made-up application trains the JVM well enough, but the JVM must be made to check its cache. |
 
 ## Operating

@@ -145,6 +145,26 @@ class LeadingUnderLoadTest {
   }
 
   @Test
+  void aColdNodeRelievesOnlyALeaderThatCarriesASecondNodesWork() {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 6, 0.36);
+          Node cold = stage.cluster.node(1);
+          cold.crash();
+          stage.time.runFor(3000);
+          cold.start();
+          cold.host().rejoinPacer().setCold(true);
+          assertThat(stage.time.runUntil(() -> leading(cold) > 0, 8000)).isFalse();
+
+          stage.cluster.nodes().forEach(node -> costEachShard(node, 0.2));
+          stage.cluster.node(0).crash();
+          assertThat(stage.time.runUntil(() -> leading(cold) == 2, 10_000)).isTrue();
+        });
+  }
+
+  @Test
   void aCongestedLeaderGivesUpOnlyWhatItMustAndTakesItBackLater() {
     Stage.play(
         new Layout(3, 1, 9, SETTINGS),

@@ -14,25 +14,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node that returns to a busy cluster from taking clients, and from leading, until its code
- * is compiled. One shard's load is enough to swamp cold code. A follower runs none of a leader's
- * code, so the node runs the {@link Training} meanwhile.
+ * Keeps a node that returns to a busy cluster from leading until its code is compiled, since one
+ * shard's load is enough to swamp cold code. A follower runs none of a leader's code, so the node
+ * runs the {@link Training} meanwhile. It takes clients long before that ends, because operators
+ * wait for its health before they touch another node. See journal/warming-up-by-load.md.
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-  /** Catching up comes first, but a replica that can't must not keep the others cold. */
-  private static final Duration CATCHING_UP = Duration.ofSeconds(10);
+  /** Training would slow its catching up. But a replica that can't must not keep others cold. */
+  private static final Duration CATCHING_UP = Duration.ofSeconds(60);
 
   private static final Duration LOAD_SAMPLE = Duration.ofMillis(250);
-
-  private static final int CORES = Math.min(4, Runtime.getRuntime().availableProcessors());
-
-  /**
-   * Cold code copes with shards that together log less than this in a sample. With few cores it
-   * copes with far less, since the compilers take theirs from the loops.
-   */
-  private static final int BUSY_BYTES = (8 << 10) * CORES * CORES * CORES;
 
   private static final Duration COMPILER_SAMPLE = Duration.ofSeconds(1);
 
@@ -80,9 +73,10 @@ final class WarmUp {
 
   private void run() {
     try {
-      await(CATCHING_UP, host::healthy);
-      if (host.leading() > 0 || isBusy() || amongBusyPeers.getAsBoolean()) {
-        warmUp();
+      await(CATCHING_UP, () -> host.healthy() || host.leading() > 0);
+      TrainingNeed need = host.leading() > 0 ? TrainingNeed.WHOLE : measureNeed();
+      if (need.toLead() > 0) {
+        warmUp(need);
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("This node can't warm up, so it may be slow at first: {}", e.toString());
@@ -92,35 +86,60 @@ final class WarmUp {
     }
   }
 
-  private void warmUp() throws IOException {
-    if (!takesClients()) {
-      LOG.info("This node warms up before it takes clients or leads.");
-      Priorities.lowerThisThread();
-      try {
-        // Code reaches the optimising compiler only while it is run.
-        BooleanSupplier quiet = new QuietCompilers();
-        Training.runAlone(
-            folder,
-            LONGEST_TRAINING,
-            visitors ->
-                stopped
-                    || takesClients()
-                    || (quiet.getAsBoolean() && visitors.answered() >= Training.REQUESTS));
-      } finally {
-        Folders.delete(folder);
-      }
+  private TrainingNeed measureNeed() {
+    if (amongBusyPeers.getAsBoolean()) {
+      return TrainingNeed.WHOLE;
     }
-    takesClients = true;
-    await(
-        LONGEST_SETTLING,
-        new QuietCompilers()); // Real requests bring the application's own classes.
+    TrainingNeed atMost = sampleNeed(LOAD_SAMPLE); // It may hold the end of the node's backlog.
+    if (atMost.toLead() == 0) {
+      return atMost;
+    }
+    takesClients = atMost.toTakeClients() == 0;
+    await(LOAD_SAMPLE.multipliedBy(2), () -> false);
+    return sampleNeed(LOAD_SAMPLE.multipliedBy(2));
+  }
+
+  private TrainingNeed sampleNeed(Duration time) {
+    long began = System.nanoTime();
+    long before = host.rejoinPacer().appliedWhileCold();
+    await(time, () -> false);
+    long bytes = host.rejoinPacer().appliedWhileCold() - before;
+    return TrainingNeed.of(
+        bytes * 1e9 / (System.nanoTime() - began), Runtime.getRuntime().availableProcessors());
+  }
+
+  private void warmUp(TrainingNeed need) throws IOException {
+    if (host.leading() == 0) {
+      LOG.info("This node warms up before it leads.");
+      train(need);
+    }
+    if (!takesClients) {
+      takesClients = true;
+      await(LONGEST_SETTLING, new QuietCompilers()); // Clients bring the application's classes.
+    }
     LOG.info("This node is warm.");
   }
 
-  private boolean isBusy() {
-    long before = host.rejoinPacer().appliedWhileCold();
-    await(LOAD_SAMPLE, () -> false);
-    return host.rejoinPacer().appliedWhileCold() - before >= BUSY_BYTES;
+  /** Code reaches the optimising compiler only while it is run. */
+  private void train(TrainingNeed need) throws IOException {
+    takesClients = takesClients || need.toTakeClients() == 0;
+    Priorities.lowerThisThread();
+    BooleanSupplier quiet = new QuietCompilers();
+    try {
+      Training.runAlone(
+          folder,
+          LONGEST_TRAINING,
+          visitors -> {
+            long answered = visitors.answered();
+            takesClients = takesClients || answered >= need.toTakeClients();
+            return stopped
+                || host.leading() > 0
+                || answered >= need.toLead()
+                || (quiet.getAsBoolean() && answered >= Training.REQUESTS);
+          });
+    } finally {
+      Folders.delete(folder);
+    }
   }
 
   private void await(Duration timeout, BooleanSupplier condition) {

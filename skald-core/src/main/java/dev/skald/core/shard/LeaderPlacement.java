@@ -12,6 +12,7 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,7 +134,8 @@ final class LeaderPlacement {
     }
     if (replica.behind()) {
       env.claims().behind(now);
-    } else if (env.rejoinPacer().cold()) {
+    } else if (env.rejoinPacer().cold() && !isNeededCold()) {
+      preparing = false;
       // Among cold nodes, a loop that led two shards would hold everyone up.
       if (spec.nodes().getFirst() == env.node() && !hasLed && !replica.wouldRatherFollow()) {
         claim(spec, leader, Reason.RANK);
@@ -152,6 +154,12 @@ final class LeaderPlacement {
       preparing = true;
       checkpoints.hurry();
     }
+  }
+
+  /** Whether the leader can't keep up, and stands in for a second node besides this one. */
+  private boolean isNeededCold() {
+    return offer.need() == HandOverOffer.Need.CONGESTED
+        && offer.standingIn() > 1.25 * hashes(shard -> shard.nodes().getFirst() == env.node());
   }
 
   private @Nullable Reason reasonToClaim(ShardSpec spec, int leader, LoopLoad own) {
@@ -204,13 +212,16 @@ final class LeaderPlacement {
 
   /** How many hashes this node leads in other nodes' place. */
   private long standingIn() {
-    long hashes = 0;
-    for (ShardSpec shard : env.topology().shardsOn(env.node())) {
-      if (shard.nodes().getFirst() != env.node() && env.leaders().of(shard.id()) == env.node()) {
-        hashes += shard.end() - shard.id();
-      }
-    }
-    return hashes;
+    return hashes(
+        shard ->
+            shard.nodes().getFirst() != env.node() && env.leaders().of(shard.id()) == env.node());
+  }
+
+  private long hashes(Predicate<ShardSpec> which) {
+    return env.topology().shardsOn(env.node()).stream()
+        .filter(which)
+        .mapToLong(shard -> shard.end() - shard.id())
+        .sum();
   }
 
   private void claim(ShardSpec spec, int leader, @Nullable Reason reason) {
