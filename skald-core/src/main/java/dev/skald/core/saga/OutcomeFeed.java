@@ -92,7 +92,7 @@ final class OutcomeFeed {
         return describe.apply(ended(change.owner()));
       }
 
-      /** While two clocks disagree, the journal goes by the earlier and the saga by the later. */
+      // While two clocks disagree, the journal goes by the earlier and the saga by the later.
       @Override
       public long timeOf(ChangeFeed.Change change) {
         SagaRow saga = store.load(change.owner());
