@@ -59,6 +59,12 @@ class BoundariesTest {
     slices().matching("dev.skald.(**)").should().beFreeOfCycles().check(SKALD);
   }
 
+  /** So {@code legacy} may migrate the rows of {@code saga}, which then can't use it. */
+  @Test
+  void theCoresFeaturesFormNoCycleWithTheirSubpackagesCounted() {
+    slices().matching("dev.skald.core.(*)..").should().beFreeOfCycles().check(SKALD);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "api, api",

@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.core.state.WorkInvariant;
 import java.util.Set;
 
 /**
@@ -51,7 +52,7 @@ enum CallState {
     /** Throws if this may not happen to a call in that state. */
     void requireFrom(CallState state) {
       if (!from.contains(state)) {
-        throw new IllegalStateException("A call that is " + state + " can't " + this);
+        throw WorkInvariant.CALL_TRANSITIONS.broken("one that is " + state + " would " + this);
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.skald.core.channel;
 
 import dev.skald.core.state.Resident;
+import dev.skald.core.state.WorkInvariant;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -63,6 +64,11 @@ public final class Backlogs extends Resident {
 
   /** Lets go of the parcels before {@code number}, which hold so many bytes. */
   void confirm(Backlog backlog, long number, long bytes) {
+    WorkInvariant.CONFIRMED_IN_ORDER.check(
+        number > backlog.confirmed && number <= backlog.next,
+        "%d would be confirmed after %d",
+        number,
+        backlog.confirmed);
     int kept = (int) Math.min(backlog.resident.count(), backlog.next - number);
     setNumbers(backlog, number, backlog.next, backlog.bytes - bytes, kept);
   }

@@ -6,6 +6,7 @@ import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.WorkInvariant;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
@@ -165,6 +166,11 @@ final class Channel {
 
   /** A message {@code answersReceiver} if it is the reply to a step that that shard has sent. */
   void append(Envelope message, boolean bulk, boolean answersReceiver) {
+    WorkInvariant.PARCELS_STAND.check(
+        firstUnsent() < backlog.next,
+        "%d of its channel's %d have been sent",
+        firstUnsent(),
+        backlog.next);
     int bytes = backlogs.append(backlog, message);
     filledBytes += bytes;
     if (bulk || (message.awaited() && !answersReceiver) || !mayBePatient()) {

@@ -9,6 +9,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Prefetch;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Table;
+import dev.skald.core.state.WorkInvariant;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
@@ -127,7 +128,7 @@ public final class Inbox {
   }
 
   private record Arrival(
-      Source source, Input messages, int start, int size, long at, Prefetch rows) {}
+      Source source, long number, Input messages, int start, int size, long at, Prefetch rows) {}
 
   private final class Queue {
     final Budget.Account memory;
@@ -372,7 +373,13 @@ public final class Inbox {
       Prefetch rows = context.prefetch(frame, this::listRows);
       Arrival arrival =
           new Arrival(
-              source, frame, frame.position(), frame.remaining(), context.loop.millis(), rows);
+              source,
+              number,
+              frame,
+              frame.position(),
+              frame.remaining(),
+              context.loop.millis(),
+              rows);
       if (number == source.mark.handled) {
         frame.skip(source.mark.handledBytes);
       }
@@ -468,6 +475,11 @@ public final class Inbox {
     while (room && queue.ready()) {
       Arrival arrival = queue.arrivals.element();
       Source source = arrival.source();
+      WorkInvariant.HANDLED_IN_ORDER.check(
+          arrival.number() == source.mark.handled,
+          "number %d came when %d was next",
+          arrival.number(),
+          source.mark.handled);
       Input messages = arrival.messages();
       long extent = context.batch.extent();
       outbox.answer(source.lane == Lane.STEPS ? source.shard : Outbox.NO_SHARD);

@@ -2,7 +2,6 @@ package dev.skald.core.journal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.legacy.journal.OldEntry;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;

@@ -2,7 +2,6 @@ package dev.skald.core.journal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.core.legacy.journal.OldEntry;
 import dev.skald.core.request.JsonObject;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Bytes;

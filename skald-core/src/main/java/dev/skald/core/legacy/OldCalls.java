@@ -10,7 +10,7 @@ import dev.skald.core.call.outgoing.Scope;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.identity.CallKey;
-import dev.skald.core.legacy.keys.OldKeys;
+import dev.skald.core.identity.OldKeys;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;

@@ -3,7 +3,7 @@ package dev.skald.core.legacy;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
-import dev.skald.core.legacy.keys.OldKeys;
+import dev.skald.core.identity.OldKeys;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;

@@ -2,7 +2,7 @@ package dev.skald.core.legacy;
 
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.Retention;
-import dev.skald.core.legacy.keys.OldKeys;
+import dev.skald.core.identity.OldKeys;
 import dev.skald.core.port.Settings;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;

@@ -26,7 +26,7 @@ record ChildPlanner(TurnContext context) {
   private static final int MAX_CHILDREN = 20_000;
 
   /** One piece for all of a step's children. Use it only inside the application's code. */
-  Planner.Piece piece(SagaRow saga, SagaModel model, int step, List<?> items) throws Failure {
+  Planner.Piece piece(RunningSaga saga, SagaModel model, int step, List<?> items) throws Failure {
     String name = model.step(step).name();
     if (items.size() > MAX_CHILDREN) {
       throw new Failure(
@@ -65,7 +65,8 @@ record ChildPlanner(TurnContext context) {
   }
 
   /** A child's result as its parent's step takes it, or no bytes if that takes none. */
-  byte[] resultFor(ParentLink link, SagaRow child, SagaModel model, Progress done) throws Failure {
+  byte[] resultFor(ParentLink link, RunningSaga child, SagaModel model, Progress done)
+      throws Failure {
     SagaModel parent = context.catalog.saga(link.key().parent().type(), link.version());
     if (parent == null || !parent.runs(link.step(), model)) {
       throw Failure.wrongBuild("this build lacks its parent's plan, or has changed its steps");
@@ -80,7 +81,7 @@ record ChildPlanner(TurnContext context) {
   }
 
   /** A decoder for each result of a branch's children. Use it as {@link #piece}. */
-  List<Supplier<@Nullable Object>> results(SagaRow saga, SagaModel model, int branch) {
+  List<Supplier<@Nullable Object>> results(RunningSaga saga, SagaModel model, int branch) {
     Codec<Object> codec = model.signalCodec(saga.branches.get(branch).step);
     boolean none = codec.type().hasRawClass(Void.class);
     return context.user.useShard(

@@ -71,12 +71,12 @@ final class ChildRows {
   }
 
   private final Rows rows;
-  private final SagaRow parent;
+  private final RunningSaga parent;
   private final int branch;
   private final Key tallyKey;
   private final Tally tally;
 
-  ChildRows(Rows rows, SagaRow parent, int branch) {
+  ChildRows(Rows rows, RunningSaga parent, int branch) {
     this.rows = rows;
     this.parent = parent;
     this.branch = branch;
@@ -85,7 +85,7 @@ final class ChildRows {
   }
 
   /** Queues the children in what {@link ChildPlanner#piece} wrote. */
-  static void create(Rows rows, SagaRow parent, int branch, Input planned) {
+  static void create(Rows rows, RunningSaga parent, int branch, Input planned) {
     Tally tally = new Tally(SagaModel.Terms.read(planned));
     int count = planned.varint();
     for (int number = 0; number < count; number++) {
@@ -150,7 +150,7 @@ final class ChildRows {
     return Key.of(prefix(parent, branch).i32(number));
   }
 
-  private static Output prefix(SagaRow saga, int branch) {
+  private static Output prefix(RunningSaga saga, int branch) {
     return SagaStore.partKey(saga, KIND).varint(branch);
   }
 }

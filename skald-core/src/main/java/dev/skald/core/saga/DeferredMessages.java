@@ -52,7 +52,7 @@ final class DeferredMessages {
   }
 
   /** Says whether it could be kept. The caller has the saga {@link #waitLonger}. */
-  boolean add(SagaRow saga, Envelope message, String reason) {
+  boolean add(RunningSaga saga, Envelope message, String reason) {
     Queue queue = saga.deferred != null ? saga.deferred : new Queue(0, 0, 0, reason, false);
     if (queue.bytes > MAX_BYTES) {
       return false;
@@ -69,28 +69,28 @@ final class DeferredMessages {
    * Time stands still only for a saga that {@code lacksPlan}. That plan must come back, whereas the
    * version that a signal names may never.
    */
-  void waitLonger(SagaRow saga, boolean lacksPlan) {
+  void waitLonger(RunningSaga saga, boolean lacksPlan) {
     Queue queue = requireNonNull(saga.deferred);
     saga.deferred = new Queue(queue.first, queue.end, queue.bytes, queue.reason, lacksPlan);
     saga.retryAt = context.time.retryTime(++saga.failures);
   }
 
-  Envelope first(SagaRow saga) {
+  Envelope first(RunningSaga saga) {
     return read(context.rows, saga, requireNonNull(saga.deferred).first);
   }
 
-  static List<Envelope> all(Rows rows, SagaRow saga) {
+  static List<Envelope> all(Rows rows, RunningSaga saga) {
     Queue queue = saga.deferred;
     return queue == null
         ? List.of()
         : IntStream.range(queue.first, queue.end).mapToObj(n -> read(rows, saga, n)).toList();
   }
 
-  private static Envelope read(Rows rows, SagaRow saga, int number) {
+  private static Envelope read(Rows rows, RunningSaga saga, int number) {
     return Envelope.read(new Input(rows.require(key(saga, number), Row.Raw::read).bytes()));
   }
 
-  void removeFirst(SagaRow saga) {
+  void removeFirst(RunningSaga saga) {
     Queue queue = requireNonNull(saga.deferred);
     context.rows.delete(key(saga, queue.first));
     saga.deferred =
@@ -100,14 +100,14 @@ final class DeferredMessages {
   }
 
   /** The saga is ending, so any build can answer what is left. */
-  void sendAgain(SagaRow saga) {
+  void sendAgain(RunningSaga saga) {
     while (saga.deferred != null) {
       outbox.post(first(saga));
       removeFirst(saga);
     }
   }
 
-  private static Key key(SagaRow saga, int number) {
+  private static Key key(RunningSaga saga, int number) {
     return Key.of(SagaStore.partKey(saga, KIND).varint(number));
   }
 }

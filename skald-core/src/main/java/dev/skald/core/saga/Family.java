@@ -22,18 +22,18 @@ import dev.skald.model.wire.Input;
  * FamilyInbox} takes them in. See journal/child-sagas.md.
  */
 record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWindow window) {
-  ChildRows childrenOf(SagaRow saga, int branch) {
+  ChildRows childrenOf(RunningSaga saga, int branch) {
     return new ChildRows(context.rows, saga, branch);
   }
 
-  void launch(SagaRow saga, int index, byte[] planned) {
+  void launch(RunningSaga saga, int index, byte[] planned) {
     saga.hasChildren = true;
     ChildRows.create(context.rows, saga, index, new Input(planned));
     advance(saga, index);
   }
 
   /** Passes on the decision to complete. */
-  void finishAll(SagaRow saga) {
+  void finishAll(RunningSaga saga) {
     for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
       if (saga.branches.get(i).kind == Branch.Kind.CHILDREN) {
         saga.branches.get(i).state = Branch.State.FINISHING;
@@ -42,13 +42,13 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
     }
   }
 
-  void undo(SagaRow saga, int index) {
+  void undo(RunningSaga saga, int index) {
     saga.branches.get(index).state = Branch.State.UNDOING;
     advance(saga, index);
   }
 
   /** Fills a branch's window, or settles the branch if all its children have answered. */
-  void advance(SagaRow saga, int index) {
+  void advance(RunningSaga saga, int index) {
     Branch branch = saga.branches.get(index);
     ChildRows children = childrenOf(saga, index);
     int share = window.join(saga.keyOf(index), children.count());
@@ -77,7 +77,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
     }
   }
 
-  private void startNext(SagaRow saga, int index, ChildRows children) {
+  private void startNext(RunningSaga saga, int index, ChildRows children) {
     int number = children.started();
     Child child = children.get(number);
     SagaModel.Terms own = children.terms();
@@ -99,7 +99,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
   }
 
   /** An undo goes ahead of new work, unless it could overtake its child's start. */
-  private void order(SagaRow saga, int index, int number, Child child, ChildOrder.Verb verb) {
+  private void order(RunningSaga saga, int index, int number, Child child, ChildOrder.Verb verb) {
     boolean urgent = verb != ChildOrder.Verb.FINISH && child.state() != State.STARTED;
     ChildKey key = new ChildKey(saga.address, saga.keyOf(index), number);
     outbox.post(
@@ -107,7 +107,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
   }
 
   /** A child that may take long makes way for its siblings, which it could be waiting for. */
-  void reportIfHeldUp(SagaRow saga, boolean awaitsOperator) {
+  void reportIfHeldUp(RunningSaga saga, boolean awaitsOperator) {
     ParentLink parent = saga.parent;
     if (parent != null
         && !parent.saidHeldUp()
@@ -118,7 +118,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
     }
   }
 
-  void reportIfResumed(SagaRow saga) {
+  void reportIfResumed(RunningSaga saga) {
     ParentLink parent = saga.parent;
     if (parent != null && !isHeldUp(saga)) {
       saga.parent = parent.heldUp(false);
@@ -127,13 +127,13 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
   }
 
   /** None such is plain, so a resident saga's link never changes. */
-  private boolean isHeldUp(SagaRow saga) {
+  private boolean isHeldUp(RunningSaga saga) {
     return hasHeldUpChild(saga)
         || saga.branches.stream().anyMatch(Branch::pausesDeadline)
         || !saga.stalled(true).isEmpty();
   }
 
-  boolean hasHeldUpChild(SagaRow saga) {
+  boolean hasHeldUpChild(RunningSaga saga) {
     for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
       if (saga.branches.get(i).kind == Branch.Kind.CHILDREN) {
         ChildRows children = childrenOf(saga, i);
@@ -145,13 +145,13 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
     return false;
   }
 
-  void reportRefusal(SagaRow saga) {
+  void reportRefusal(RunningSaga saga) {
     if (saga.parent != null) {
       report(saga, ChildReport.News.REFUSED, saga.reason.getBytes(UTF_8));
     }
   }
 
-  void ended(SagaRow saga) {
+  void ended(RunningSaga saga) {
     report(saga, ChildReport.News.ENDED, Bytes.EMPTY);
     for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
       if (saga.branches.get(i).kind == Branch.Kind.CHILDREN) {
@@ -160,17 +160,14 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
     }
   }
 
-  void report(SagaRow saga, ChildReport.News news, byte[] detail) {
+  void report(RunningSaga saga, ChildReport.News news, byte[] detail) {
     if (saga.parent != null) {
       outbox.post(new ChildReport(saga.parent.key(), news, detail), Lane.URGENT, false);
     }
   }
 
   /** Adds a running saga's parent to its status, and how many children it is waiting for. */
-  void describe(SagaRow saga, JsonObject status) {
-    if (saga.ended()) {
-      return;
-    }
+  void describe(RunningSaga saga, JsonObject status) {
     if (saga.parent != null) {
       status.text("parent", saga.parent.key().parent().toString());
     }

@@ -35,7 +35,7 @@ record FamilyInbox(
       return;
     }
     context.names.use(id);
-    SagaRow saga = store.draft(start.child(), start.terms(), start.epoch());
+    RunningSaga saga = store.draft(start.child(), start.terms(), start.epoch());
     saga.digest = RequestBody.fromHandler(context, saga.address, start.input()).digest();
     saga.trace = start.trace();
     saga.parent = new ParentLink(start.key(), start.parentVersion(), start.parentStep(), false);
@@ -44,8 +44,8 @@ record FamilyInbox(
   }
 
   private void obey(ChildOrder order) {
-    SagaRow saga = store.load(order.child());
-    ParentLink parent = saga == null || saga.ended() ? null : saga.parent;
+    RunningSaga saga = store.loadRunning(order.child());
+    ParentLink parent = saga == null ? null : saga.parent;
     if (saga == null || parent == null || !parent.key().equals(order.key())) {
       // No order overtakes a start, so the child was refused or has undone itself.
       if (order.verb() == ChildOrder.Verb.UNDO) {
@@ -66,7 +66,7 @@ record FamilyInbox(
   }
 
   private void hear(ChildReport report) {
-    SagaRow saga = store.sender(report.key().parent(), report.key().step());
+    RunningSaga saga = store.sender(report.key().parent(), report.key().step());
     if (saga == null) {
       return; // A child that undid itself as it was told to has reported its end twice.
     }

@@ -43,7 +43,7 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
   static final int DETAILS = 5;
 
   record Applied(Branch branch, int page, int place) {
-    SagaStore.@Nullable Detail detail(Rows rows, SagaRow saga) {
+    SagaStore.@Nullable Detail detail(Rows rows, RunningSaga saga) {
       return rows.get(detailKey(saga, page, place), SagaStore.Detail::read);
     }
   }
@@ -79,7 +79,7 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
   }
 
   /** Cuts a stage's work into the rows of its pages. */
-  static List<byte[]> cut(SagaRow saga, List<Planner.Piece> pieces) {
+  static List<byte[]> cut(RunningSaga saga, List<Planner.Piece> pieces) {
     List<byte[]> pages = new ArrayList<>();
     for (int start = 0, end = 0; start < pieces.size(); start = end) {
       for (int bytes = 0; end < pieces.size() && end - start < PAGE && bytes < PAGE_BYTES; end++) {
@@ -97,26 +97,26 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
   }
 
   /** Stores the page at that place in the next stage. */
-  static void store(Rows rows, SagaRow saga, int place, byte[] page) {
+  static void store(Rows rows, RunningSaga saga, int place, byte[] page) {
     rows.put(pageKey(saga, doneIn(saga) + place), new Row.Raw(page));
   }
 
   /** Deletes whatever an earlier leader had stored of the next stage. */
-  static void dropUnbegun(Rows rows, SagaRow saga) {
+  static void dropUnbegun(Rows rows, RunningSaga saga) {
     for (int page = doneIn(saga); rows.get(pageKey(saga, page), Row.Raw::read) != null; page++) {
       rows.delete(pageKey(saga, page));
     }
   }
 
   /** Begins a stage of {@code count} stored pages, and gives the first. */
-  static List<Planner.Piece> begin(Rows rows, SagaRow saga, int count) {
+  static List<Planner.Piece> begin(Rows rows, RunningSaga saga, int count) {
     int done = doneIn(saga);
     saga.pages = new FinalPages(done, count, saga.branches.size(), List.of());
     return count == 0 ? List.of() : queued(rows, saga, done);
   }
 
   /** Whether a page is running, and waits for nothing that should hold up what follows it. */
-  static boolean canTurn(Rows rows, SagaRow saga) {
+  static boolean canTurn(Rows rows, RunningSaga saga) {
     FinalPages pages = saga.pages;
     if (pages == null || pages.left == 0) {
       return false;
@@ -138,7 +138,7 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
    * Its work must take the places of the closed branches that are left between stragglers, in
    * order, before any new place.
    */
-  static List<Planner.Piece> turn(Rows rows, SagaRow saga) {
+  static List<Planner.Piece> turn(Rows rows, RunningSaga saga) {
     FinalPages pages = requireNonNull(saga.pages);
     List<Home> stragglers = new ArrayList<>();
     Output out =
@@ -184,14 +184,14 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
   }
 
   /** The work of the pages after the running one. */
-  static Stream<Planner.Piece> queued(Rows rows, SagaRow saga) {
+  static Stream<Planner.Piece> queued(Rows rows, RunningSaga saga) {
     int left = saga.pages == null ? 0 : saga.pages.left;
     return IntStream.range(1, left)
         .boxed()
         .flatMap(later -> queued(rows, saga, doneIn(saga) + later).stream());
   }
 
-  private static List<Planner.Piece> queued(Rows rows, SagaRow saga, int page) {
+  private static List<Planner.Piece> queued(Rows rows, RunningSaga saga, int page) {
     return stored(rows, saga, page).list(FinalPages::readPiece);
   }
 
@@ -204,7 +204,7 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
   }
 
   /** Where the branch at that place keeps its detail, if it belongs to a page. */
-  static @Nullable Key detailKey(SagaRow saga, int index) {
+  static @Nullable Key detailKey(RunningSaga saga, int index) {
     FinalPages pages = saga.pages;
     if (pages == null || pages.left == 0 || index < pages.first) {
       return null;
@@ -213,12 +213,12 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
     return detailKey(saga, home.page, home.place);
   }
 
-  private static Key detailKey(SagaRow saga, int page, int place) {
+  private static Key detailKey(RunningSaga saga, int page, int place) {
     return Key.of(SagaStore.partKey(saga, DETAILS).varint(page).varint(place));
   }
 
   /** The branches that have been put away, in order. {@code reader} reads each page as it goes. */
-  static Stream<Applied> applied(SagaRow saga, IntFunction<Input> reader) {
+  static Stream<Applied> applied(RunningSaga saga, IntFunction<Input> reader) {
     return IntStream.range(0, doneIn(saga))
         .boxed()
         .<Applied>mapMulti(
@@ -237,15 +237,15 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
             });
   }
 
-  private static int doneIn(SagaRow saga) {
+  private static int doneIn(RunningSaga saga) {
     return saga.pages == null ? 0 : saga.pages.done;
   }
 
-  static Input stored(Rows rows, SagaRow saga, int page) {
+  static Input stored(Rows rows, RunningSaga saga, int page) {
     return new Input(rows.require(pageKey(saga, page), Row.Raw::read).bytes());
   }
 
-  private static Key pageKey(SagaRow saga, int page) {
+  private static Key pageKey(RunningSaga saga, int page) {
     return Key.of(SagaStore.partKey(saga, PAGES).varint(page));
   }
 }

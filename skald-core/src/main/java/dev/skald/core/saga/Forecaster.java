@@ -41,7 +41,7 @@ final class Forecaster {
    * signal. {@code unknown} gives a guess, or null, for a step that needs an earlier one's result.
    * Nothing that goes wrong here counts: it will go wrong again when its step's time comes.
    */
-  List<Need> forecast(SagaRow saga, SagaModel model, Object input, Guess unknown) {
+  List<Need> forecast(RunningSaga saga, SagaModel model, Object input, Guess unknown) {
     List<Need> needs = new ArrayList<>();
     long deadline = model.terms().deadlineMillis();
     UserCode.Code<List<Need>> lookAhead =

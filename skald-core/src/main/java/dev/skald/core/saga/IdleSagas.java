@@ -17,7 +17,7 @@ final class IdleSagas {
 
   private final BatchContext context;
   private final ResidentSagas resident;
-  private final ArrayDeque<SagaRow> found = new ArrayDeque<>();
+  private final ArrayDeque<RunningSaga> found = new ArrayDeque<>();
   private long nextLook;
 
   /** No resident saga that has not been found is due before this. */
@@ -30,12 +30,12 @@ final class IdleSagas {
     resident.forEach(this::changed);
   }
 
-  void changed(SagaRow saga) {
+  void changed(RunningSaga saga) {
     saga.idle = false;
     noteWake(saga);
   }
 
-  private void noteWake(SagaRow saga) {
+  private void noteWake(RunningSaga saga) {
     if (saga.wakeAt != 0 && saga.wakeAt < earliestWake) {
       earliestWake = saga.wakeAt;
     }
@@ -67,12 +67,12 @@ final class IdleSagas {
   }
 
   /** Hands them over while there is room. */
-  void drain(Consumer<SagaRow> spill) {
+  void drain(Consumer<RunningSaga> spill) {
     if (found.isEmpty() && any()) {
       look(false);
     }
     while (!found.isEmpty() && context.hasRoom()) {
-      SagaRow saga = found.remove();
+      RunningSaga saga = found.remove();
       if (saga.isResident()) {
         spill.accept(saga);
       }

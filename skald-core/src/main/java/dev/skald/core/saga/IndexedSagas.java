@@ -64,13 +64,13 @@ final class IndexedSagas implements Owners {
   }
 
   /** Hears of a saga that may have changed, or that has ended but still has its input. */
-  void changed(SagaRow saga) {
+  void changed(RunningSaga saga) {
     if (!isIndexed(saga.address)) {
       return;
     }
     try {
       List<SagaFields<String>> before = posted.remove(saga.address);
-      List<SagaFields<String>> phase = fieldsOf(saga, awaited(saga, planOf(saga)));
+      List<SagaFields<String>> phase = fieldsOf(saga.current(), awaited(saga, planOf(saga)));
       if (!phase.equals(before)) {
         post(saga);
       }
@@ -85,15 +85,15 @@ final class IndexedSagas implements Owners {
     }
   }
 
-  private void post(SagaRow saga) throws Failure {
-    if (saga.ended()) {
-      keepInput(saga, planOf(saga), store.origin(saga).input());
+  private void post(RunningSaga saga) throws Failure {
+    if (saga.current() instanceof EndedSaga ended) {
+      keepInput(ended, planOf(saga), store.origin(saga).input());
     }
     postings.set(saga.address, file(saga), saga.ended() ? context.expiry() : NEVER);
   }
 
   /** Gives whether the ended saga's row has changed. */
-  private boolean keepInput(SagaRow saga, SagaModel plan, byte[] input) {
+  private boolean keepInput(EndedSaga saga, SagaModel plan, byte[] input) {
     if ((saga.keptInput != null && saga.keptInput.isTakenBy(plan))
         || context.catalog.indexesOf(saga.address.type()).stream()
             .noneMatch(IndexModel::readsInput)) {
@@ -104,7 +104,7 @@ final class IndexedSagas implements Owners {
   }
 
   /** The caller saves the row. */
-  void purged(SagaRow saga) {
+  void purged(EndedSaga saga) {
     saga.keptInput = null;
     postings.set(saga.address, List.of(), NEVER);
   }
@@ -112,14 +112,16 @@ final class IndexedSagas implements Owners {
   @Override
   public Owners.Reading readTerms(Address owner) throws Failure {
     posted.remove(owner);
-    SagaRow saga = isIndexed(owner) ? store.load(owner) : null;
-    if (saga == null || saga.purged) {
-      return Owners.Reading.NOTHING;
-    } else if (!saga.ended()) {
-      return new Owners.Reading(file(saga), NEVER);
-    }
+    return switch (isIndexed(owner) ? store.load(owner) : null) {
+      case null -> Owners.Reading.NOTHING;
+      case RunningSaga running -> new Owners.Reading(file(running), NEVER);
+      case EndedSaga ended -> ended.purged ? Owners.Reading.NOTHING : readTerms(ended);
+    };
+  }
+
+  private Owners.Reading readTerms(EndedSaga saga) throws Failure {
     Map<Boolean, List<IndexModel>> byInput =
-        context.catalog.indexesOf(owner.type()).stream()
+        context.catalog.indexesOf(saga.address.type()).stream()
             .collect(Collectors.partitioningBy(IndexModel::readsInput));
     List<IndexModel> needInput = requireNonNull(byInput.get(true));
     Filing filing = needInput.isEmpty() ? null : fileByInput(saga);
@@ -134,14 +136,14 @@ final class IndexedSagas implements Owners {
   }
 
   /** An ended saga's terms, or null if its input has gone or this build can't read it. */
-  private @Nullable Filing fileByInput(SagaRow saga) throws Failure {
+  private @Nullable Filing fileByInput(EndedSaga saga) throws Failure {
     SagaModel plan = readerOf(saga);
     byte[] input = plan == null ? null : repeats.inputOf(saga);
     if (plan == null || input == null || input.length == 0) {
       return null;
     }
     if (keepInput(saga, plan, input)) {
-      store.saveProgress(saga);
+      store.saveEither(saga);
     }
     try {
       return file(saga, plan, input);
@@ -154,8 +156,8 @@ final class IndexedSagas implements Owners {
   }
 
   /** An ended saga's own plan or, if that has been retired, one that takes its input's class. */
-  private @Nullable SagaModel readerOf(SagaRow saga) {
-    SagaModel own = context.catalog.saga(saga.address.type(), saga.endedVersion);
+  private @Nullable SagaModel readerOf(EndedSaga saga) {
+    SagaModel own = context.catalog.saga(saga.address.type(), saga.version);
     KeptInput kept = saga.keptInput;
     return own != null || kept == null
         ? own
@@ -174,9 +176,10 @@ final class IndexedSagas implements Owners {
 
   @Override
   public void readerNeeded(Address owner, Consumer<String> needed) {
-    SagaRow saga = isIndexed(owner) ? store.load(owner) : null;
+    EndedSaga saga =
+        isIndexed(owner) && store.load(owner) instanceof EndedSaga ended ? ended : null;
     SagaModel plan = saga == null || saga.keptInput == null ? null : readerOf(saga);
-    if (saga != null && plan != null && losesReader(plan, saga.endedVersion)) {
+    if (saga != null && plan != null && losesReader(plan, saga.version)) {
       needed.accept(Parts.indexedInput(owner.type(), plan.saga().inputType()));
     }
   }
@@ -201,7 +204,7 @@ final class IndexedSagas implements Owners {
     return !context.catalog.indexesOf(saga.type()).isEmpty();
   }
 
-  private SagaModel planOf(SagaRow saga) throws Failure {
+  private SagaModel planOf(RunningSaga saga) throws Failure {
     SagaModel plan = planner.planOf(saga);
     if (plan == null) {
       throw Failure.wrongBuild(Planner.lacking(saga));
@@ -209,8 +212,8 @@ final class IndexedSagas implements Owners {
     return plan;
   }
 
-  private Filing file(SagaRow saga) throws Failure {
-    return file(saga, planOf(saga), store.origin(saga).input());
+  private Filing file(RunningSaga saga) throws Failure {
+    return file(saga.current(), planOf(saga), store.origin(saga).input());
   }
 
   /** A saga that waits for several signals at once has the terms of each. */
@@ -228,7 +231,7 @@ final class IndexedSagas implements Owners {
     boolean readsStep =
         context.catalog.indexesOf(saga.address.type()).stream().anyMatch(IndexModel::readsStep);
     String step = readsStep ? stepOf.apply(saga) : "";
-    boolean stalled = !saga.ended() && !saga.stalled(true).isEmpty();
+    boolean stalled = saga instanceof RunningSaga running && !running.stalled(true).isEmpty();
     Optional<Instant> startedAt =
         saga.startedAt == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(saga.startedAt));
     return signals.stream()
@@ -239,7 +242,8 @@ final class IndexedSagas implements Owners {
   /** The signals that it waits for, or else one empty name. */
   private static List<String> awaited(SagaRow saga, SagaModel plan) {
     List<String> signals = new ArrayList<>();
-    for (Branch branch : saga.branches) {
+    for (Branch branch :
+        saga instanceof RunningSaga running ? running.branches : List.<Branch>of()) {
       if (branch.isWait() && branch.state == Branch.State.PENDING) {
         signals.add(plan.step(branch.step).name());
       }

@@ -35,7 +35,7 @@ final class Interventions {
 
   /** Gives a signal's value as it is to be stored, for the step that waits for it. */
   private interface Value {
-    byte[] of(SagaModel plan, int step) throws Failure;
+    byte[] of(RunningSaga saga, SagaModel plan, int step) throws Failure;
   }
 
   private final TurnContext context;
@@ -66,13 +66,14 @@ final class Interventions {
   }
 
   SagaRow signal(Request.Signal request) throws Failure {
-    SagaRow saga = openToClients(request.address());
+    SagaRow loaded = openToClients(request.address());
     int version = request.planVersion();
     if (version == 0 && request.isFromWebhook()) {
       // A node of 0.5.0 sends this until it has heard from its cluster. It would leave no verdict.
       throw new Failure(ResultCode.BUSY, "that node has not yet heard from its cluster");
     }
-    wakeIfDue(saga);
+    wakeIfDue(loaded);
+    SagaRow saga = loaded.current();
     RequestBody sent =
         version > 0
             ? RequestBody.fromHandler(context, saga.address, request.body())
@@ -94,8 +95,8 @@ final class Interventions {
             body,
             Entry.client(request.caller()),
             true,
-            (plan, step) -> {
-              if (!request.mayBeEarly() && !awaits(saga, step)) {
+            (running, plan, step) -> {
+              if (!request.mayBeEarly() && !awaits(running, step)) {
                 throw UnusedSignals.notYetWaiting();
               }
               return version > 0
@@ -105,8 +106,8 @@ final class Interventions {
     if (!taken) {
       throw new Failure(ResultCode.CONFLICT, PASSED_OVER);
     }
-    machine.unusedSignals.acknowledge(saga, request);
-    return saga;
+    machine.unusedSignals.acknowledge(saga.current(), request);
+    return saga.current();
   }
 
   /** The saga may have had this very event as JSON, which can round or leave out a part of it. */
@@ -155,12 +156,12 @@ final class Interventions {
   }
 
   /** Format 4 put a wait that is beside a wide stage in that stage's last page. */
-  private static boolean hasReached(SagaRow saga, int step, int stage) {
+  private static boolean hasReached(RunningSaga saga, int step, int stage) {
     return stage < saga.stages - (saga.hasPagesLeft() ? 1 : 0)
         || saga.branches.stream().anyMatch(branch -> branch.step == step);
   }
 
-  private static boolean awaits(SagaRow saga, int step) {
+  private static boolean awaits(RunningSaga saga, int step) {
     return saga.branches.stream()
         .anyMatch(branch -> branch.step == step && branch.state == Branch.State.PENDING);
   }
@@ -169,17 +170,18 @@ final class Interventions {
     SagaRow saga =
         request.operator() ? existing(request.address()) : openToClients(request.address());
     cancel(saga, Entry.client(request.caller()));
-    return saga;
+    return saga.current();
   }
 
   SagaRow cancel(Request.CancelAt request) throws Failure {
     SagaRow saga = existing(request.address());
-    if (saga.status == SagaRow.Status.RUNNING
-        && !machine.currentStep(saga).equals(request.step())) {
+    if (saga instanceof RunningSaga running
+        && saga.status == SagaRow.Status.RUNNING
+        && !machine.currentStep(running).equals(request.step())) {
       throw new Failure(ResultCode.CONFLICT, "the saga is not at step " + request.step() + " now");
     }
     cancel(saga, Entry.client(request.caller()));
-    return saga;
+    return saga.current();
   }
 
   void signal(Envelope.Signal message) {
@@ -197,17 +199,17 @@ final class Interventions {
 
   /** What fell due before a signal came counts before it. */
   private void wakeIfDue(@Nullable SagaRow saga) {
-    if (saga != null && machine.isDue(saga)) {
-      machine.wake(saga, false);
+    if (saga instanceof RunningSaga running && machine.isDue(running)) {
+      machine.wake(running, false);
     }
   }
 
   private boolean queueBehindOthers(Address address, Envelope message) {
-    SagaRow saga = store.load(address);
+    RunningSaga saga = store.loadRunning(address);
     return saga != null && saga.isHeld() && defer(saga, message, "");
   }
 
-  private boolean defer(SagaRow saga, Envelope message, String reason) {
+  private boolean defer(RunningSaga saga, Envelope message, String reason) {
     boolean kept = deferred.add(saga, message, reason);
     if (kept) {
       waitLonger(saga);
@@ -215,14 +217,14 @@ final class Interventions {
     return kept;
   }
 
-  private void waitLonger(SagaRow saga) {
+  private void waitLonger(RunningSaga saga) {
     deferred.waitLonger(
         saga, planner.planOf(saga) == null || !context.agreement().outdated().isEmpty());
     store.save(saga);
   }
 
   /** Takes the messages that have waited for this build. */
-  void takeDeferred(SagaRow saga) {
+  void takeDeferred(RunningSaga saga) {
     while (saga.isHeld()) {
       Envelope first = deferred.first(saga);
       if (first instanceof Envelope.Signal signal && !canJudge(saga, signal)) {
@@ -239,7 +241,7 @@ final class Interventions {
     }
   }
 
-  private boolean canJudge(SagaRow saga, Envelope.Signal message) {
+  private boolean canJudge(RunningSaga saga, Envelope.Signal message) {
     SagaModel plan = planner.planOf(saga);
     if (plan == null) {
       return false;
@@ -270,7 +272,7 @@ final class Interventions {
               RequestBody.fromHandler(context, message.saga(), message.value()),
               message.from().toString(),
               false,
-              (plan, step) -> valueOf(message, plan));
+              (saga, plan, step) -> valueOf(message, plan));
       if (taken) {
         confirm(message.saga(), message.replyTo());
       } else if (message.replyTo()
@@ -279,8 +281,8 @@ final class Interventions {
       }
     } catch (Failure no) {
       String what = "signal " + message.name() + " from " + message.from();
-      SagaRow saga = mustWait(no) ? store.load(message.saga()) : null;
-      if (saga == null || saga.ended()) {
+      RunningSaga saga = mustWait(no) ? store.loadRunning(message.saga()) : null;
+      if (saga == null) {
         refuse(message.saga(), message, message.replyTo(), what, message.value(), no.reason());
       } else if (!defer(saga, message, what + " waits: " + no.reason())) {
         // It is not known whether the saga would refuse, so no callback is told that it did.
@@ -358,25 +360,26 @@ final class Interventions {
           ResultCode.CONFLICT, "the saga is " + saga.status.label + ": " + saga.reason);
     }
     SagaModel plan = planOf(saga);
-    if (plan == null && !saga.ended()) {
-      throw new Failure(ResultCode.UNKNOWN, Planner.lacking(saga));
+    if (plan == null && saga instanceof RunningSaga running) {
+      throw new Failure(ResultCode.UNKNOWN, Planner.lacking(running));
     }
     int step = plan == null ? -1 : plan.signalStep(name);
     // A plan that has been retired may have had that signal.
     boolean retired =
-        saga.endedVersion != 0
-            && context.catalog.saga(saga.address.type(), saga.endedVersion) == null;
+        saga instanceof EndedSaga ended
+            && ended.version != 0
+            && context.catalog.saga(saga.address.type(), ended.version) == null;
     if (step < 0 && !retired) {
       throw new Failure(
           ResultCode.NOT_FOUND, saga.address.type() + " waits for no signal \"" + name + "\"");
     }
     if (plan == null
-        || saga.ended()
-        || (hasReached(saga, step, plan.step(step).stage()) && !awaits(saga, step))) {
+        || !(saga instanceof RunningSaga running)
+        || (hasReached(running, step, plan.step(step).stage()) && !awaits(running, step))) {
       machine.inDoubt.cameTooLate(saga, "a signal");
       throw new Failure(ResultCode.CONFLICT, "the saga has gone on without that signal");
     }
-    byte[] stored = value.of(plan, step);
+    byte[] stored = value.of(running, plan, step);
     body.hashIfStored(plan.signalCodec(step));
     RequestDigest digest = body.digest();
     // Whoever can ask again has been told that this is final, so no later build may judge it anew.
@@ -388,25 +391,27 @@ final class Interventions {
     if (passedOver != null && context.names.isUsed(passedOver)) {
       return false;
     }
-    if (!planner.matches(saga, plan, step, stored)) {
+    if (!planner.matches(running, plan, step, stored)) {
       if (passedOver != null) {
         context.names.use(passedOver);
       }
-      machine.passOver(saga, name, stored, sender, PASSED_OVER);
+      machine.passOver(running, name, stored, sender, PASSED_OVER);
       return false;
     }
     var signal = new SagaRow.Signal(step, name, digest, UnusedSignals.Use.NONE, false);
-    machine.signal(saga, signal, stored, sender);
+    machine.signal(running, signal, stored, sender);
     return true;
   }
 
   /** The newest stands in for an ended saga's own, if that is not known or has been retired. */
   private @Nullable SagaModel planOf(SagaRow saga) {
-    if (!saga.ended()) {
-      return planner.planOf(saga);
-    }
-    SagaModel own = context.catalog.saga(saga.address.type(), saga.endedVersion);
-    return own != null ? own : context.catalog.saga(saga.address.type());
+    return switch (saga) {
+      case RunningSaga running -> planner.planOf(running);
+      case EndedSaga ended -> {
+        SagaModel own = context.catalog.saga(saga.address.type(), ended.version);
+        yield own != null ? own : context.catalog.saga(saga.address.type());
+      }
+    };
   }
 
   /** What a repeat may have been written for: the saga's plan or, once it has ended, the newest. */
@@ -422,18 +427,18 @@ final class Interventions {
       machine.inDoubt.cameTooLate(saga, "a cancel");
       throw new Failure(ResultCode.CONFLICT, "the saga has been decided, and will not be undone");
     }
-    if (saga.parent != null && !saga.ended()) {
+    if (saga instanceof RunningSaga running && running.parent != null) {
       throw new Failure(
           ResultCode.CONFLICT,
-          "the saga is a step of " + saga.parent.key().parent() + ", so cancel that");
+          "the saga is a step of " + running.parent.key().parent() + ", so cancel that");
     }
     // An ended saga keeps no link to its parent, so its id must tell.
     SagaModel plan = saga.ended() ? planOf(saga) : null;
     if (plan != null && plan.whyReserved(saga.address) != null) {
       throw new Failure(ResultCode.CONFLICT, "the saga was a step of another, and has been undone");
     }
-    if (saga.status == SagaRow.Status.RUNNING) {
-      machine.cancel(saga, sender);
+    if (saga instanceof RunningSaga running && saga.status == SagaRow.Status.RUNNING) {
+      machine.cancel(running, sender);
     }
   }
 
@@ -447,8 +452,8 @@ final class Interventions {
     if (isInternal(saga)) {
       throw notOpen(address);
     }
-    if (plans.isEmpty() && !saga.ended()) {
-      throw new Failure(ResultCode.UNKNOWN, Planner.lacking(saga)); // It may be internal.
+    if (plans.isEmpty() && saga instanceof RunningSaga running) {
+      throw new Failure(ResultCode.UNKNOWN, Planner.lacking(running)); // It may be internal.
     }
     return saga;
   }

@@ -17,14 +17,14 @@ final class PagedResult implements Supplier<@Nullable Object> {
   }
 
   private final TurnContext context;
-  private final SagaRow saga;
+  private final RunningSaga saga;
   private final FinalPages.Applied applied;
   private final Decoder decoder;
 
   /** Only a value that could be changed is asked for again. */
   private @Nullable Detail kept;
 
-  PagedResult(TurnContext context, SagaRow saga, FinalPages.Applied applied, Decoder decoder) {
+  PagedResult(TurnContext context, RunningSaga saga, FinalPages.Applied applied, Decoder decoder) {
     this.context = context;
     this.saga = saga;
     this.applied = applied;

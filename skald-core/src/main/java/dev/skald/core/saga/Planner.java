@@ -81,7 +81,7 @@ final class Planner {
   }
 
   /** The plan that the saga started with, if this build has it. */
-  @Nullable SagaModel planOf(SagaRow saga) {
+  @Nullable SagaModel planOf(RunningSaga saga) {
     if (saga.plan == null) {
       SagaModel model = catalog.saga(saga.address.type(), saga.terms.version());
       saga.plan = model != null && model.terms().shape() == saga.terms.shape() ? model : null;
@@ -90,14 +90,14 @@ final class Planner {
   }
 
   /** Why a saga with no {@link #planOf} can't go on. */
-  static String lacking(SagaRow saga) {
+  static String lacking(RunningSaga saga) {
     return "this build lacks version "
         + saga.terms.version()
         + " of its plan, or has changed its steps";
   }
 
   /** The name of the first step of the saga's next stage, or empty. */
-  static String nextStep(SagaRow saga, SagaModel model) {
+  static String nextStep(RunningSaga saga, SagaModel model) {
     return model.saga().steps().stream()
         .filter(step -> step.stage() == saga.stages)
         .map(Plan.Entry::name)
@@ -105,13 +105,13 @@ final class Planner {
         .orElse("");
   }
 
-  String stepName(SagaRow saga, int step) {
+  String stepName(RunningSaga saga, int step) {
     SagaModel model = planOf(saga);
     return model == null ? "step " + (step + 1) : model.step(step).name();
   }
 
   /** That of its step or, if it is one, of its fallback. */
-  String workName(SagaRow saga, Branch branch) {
+  String workName(RunningSaga saga, Branch branch) {
     SagaModel model = planOf(saga);
     return model == null || branch.tryNumber() == 0
         ? stepName(saga, branch.step)
@@ -119,7 +119,7 @@ final class Planner {
   }
 
   /** That of its step, unless it is a fallback or a further round. */
-  String tryName(SagaRow saga, Branch branch) {
+  String tryName(RunningSaga saga, Branch branch) {
     SagaModel model = planOf(saga);
     return model == null || branch.tryNumber() == 0
         ? stepName(saga, branch.step)
@@ -127,14 +127,14 @@ final class Planner {
   }
 
   /** Caches the parsed input for later steps, but only if it is immutable. */
-  static void keepInput(SagaRow saga, Object input, int bytes) {
+  static void keepInput(RunningSaga saga, Object input, int bytes) {
     if (Immutability.holds(input)) {
       saga.input = input;
       saga.inputBytes = bytes;
     }
   }
 
-  private Object inputOf(SagaRow saga, SagaModel model) {
+  private Object inputOf(RunningSaga saga, SagaModel model) {
     Object input = saga.input;
     if (input == null) {
       byte[] json = originOf(saga).input();
@@ -145,29 +145,29 @@ final class Planner {
   }
 
   /** Entering the shard from the application's code costs microseconds, which this mostly saves. */
-  private SagaStore.Detail detailOf(SagaRow saga, int index) {
+  private SagaStore.Detail detailOf(RunningSaga saga, int index) {
     SagaStore.Detail kept = saga.branches.get(index).detail;
     return kept != null ? kept : context.user.useShard(() -> store.detail(saga, index));
   }
 
   /** The shard is entered for one row at a time, since nothing limits what is allocated there. */
-  private Stream<FinalPages.Applied> pagedOut(SagaRow saga) {
+  private Stream<FinalPages.Applied> pagedOut(RunningSaga saga) {
     return FinalPages.applied(
         saga, page -> context.user.useShard(() -> FinalPages.stored(context.rows, saga, page)));
   }
 
-  private SagaStore.Origin originOf(SagaRow saga) {
+  private SagaStore.Origin originOf(RunningSaga saga) {
     SagaStore.Origin kept = saga.origin;
     return kept != null ? kept : context.user.useShard(() -> store.origin(saga));
   }
 
   /** A look ahead runs the next stage's functions too, so it counts as the same work. */
-  static byte[] stageOf(SagaRow saga) {
+  static byte[] stageOf(RunningSaga saga) {
     return new byte[] {(byte) (saga.stages >> Byte.SIZE), (byte) saga.stages};
   }
 
   /** The work of the saga's next stage. */
-  List<Piece> nextStage(SagaRow saga, SagaModel model) throws Failure {
+  List<Piece> nextStage(RunningSaga saga, SagaModel model) throws Failure {
     return context.user.runFirmly(
         saga.address,
         stageOf(saga),
@@ -185,7 +185,7 @@ final class Planner {
   }
 
   /** Whether that try of a step in the running stage is to follow a refusal. */
-  boolean wants(SagaRow saga, SagaModel model, StepOptions.Try<Object> next, String refusal)
+  boolean wants(RunningSaga saga, SagaModel model, StepOptions.Try<Object> next, String refusal)
       throws Failure {
     Done done = new Done(saga, model, saga.stages - 1);
     return context.user.runFirmly(
@@ -196,7 +196,7 @@ final class Planner {
 
   /** The work of such a try. */
   Piece pieceOf(
-      SagaRow saga, SagaModel model, int step, StepOptions.Try<Object> next, String refusal)
+      RunningSaga saga, SagaModel model, int step, StepOptions.Try<Object> next, String refusal)
       throws Failure {
     Done done = new Done(saga, model, saga.stages - 1);
     return context.user.runFirmly(
@@ -212,7 +212,7 @@ final class Planner {
   }
 
   /** Whether a wait takes that stored signal. */
-  boolean matches(SagaRow saga, SagaModel model, int step, byte[] signal) throws Failure {
+  boolean matches(RunningSaga saga, SagaModel model, int step, byte[] signal) throws Failure {
     var condition = model.step(step).options().matching();
     return condition.isEmpty()
         || context.user.runFirmly(
@@ -222,7 +222,7 @@ final class Planner {
   }
 
   /** Work that the next build could neither do nor undo waits for that build to plan it afresh. */
-  private void requireStaying(SagaRow saga, List<Piece> pieces) throws Refusal, Failure {
+  private void requireStaying(RunningSaga saga, List<Piece> pieces) throws Refusal, Failure {
     Agreement agreement = context.agreement();
     if (agreement.staying() == null) {
       return;
@@ -249,7 +249,7 @@ final class Planner {
   }
 
   /** The deploy waits for such a saga to end, so it must not wait for the deploy. */
-  private boolean holdsUpDeploy(SagaRow saga, Agreement agreement) throws Refusal, Failure {
+  private boolean holdsUpDeploy(RunningSaga saga, Agreement agreement) throws Refusal, Failure {
     for (int i = 0; i < saga.branches.size(); i++) {
       int index = i;
       Branch branch = saga.branches.get(i);
@@ -265,7 +265,8 @@ final class Planner {
   }
 
   /** Only their objects know the handlers of its applied steps, so it asks its plan again. */
-  private boolean mayUndoLeavingStep(SagaRow saga, Agreement agreement) throws Refusal, Failure {
+  private boolean mayUndoLeavingStep(RunningSaga saga, Agreement agreement)
+      throws Refusal, Failure {
     SagaModel model = planOf(saga);
     if (model == null || saga.status != SagaRow.Status.RUNNING) {
       return false;
@@ -287,7 +288,7 @@ final class Planner {
     return false;
   }
 
-  private static Stream<String> partsOf(SagaRow saga, Piece piece) {
+  private static Stream<String> partsOf(RunningSaga saga, Piece piece) {
     Branch branch = piece.branch();
     boolean undoable = branch.kind == Branch.Kind.OBJECT && saga.status == SagaRow.Status.RUNNING;
     String own = branch.part(piece.name());
@@ -301,7 +302,7 @@ final class Planner {
    * the work that needs no result of a final step. A function that throws is left for its own time.
    * It fails only if the node can't look just now.
    */
-  @Nullable String whyNotFinish(SagaRow saga, SagaModel model) throws Failure {
+  @Nullable String whyNotFinish(RunningSaga saga, SagaModel model) throws Failure {
     UserCode.Code<byte[]> lookAhead =
         () -> {
           List<Piece> pieces = new ArrayList<>();
@@ -315,7 +316,7 @@ final class Planner {
               checkLimits(saga, pieces);
             }
           }
-          return context.user.ifKnown(() -> resultOf(saga, model), Bytes.EMPTY);
+          return context.user.ifKnown(() -> resultOf(saga, model).stored(), Bytes.EMPTY);
         };
     try {
       context.user.runFirmly(saga.address, stageOf(saga), lookAhead);
@@ -328,7 +329,7 @@ final class Planner {
     }
   }
 
-  private List<Piece> addPieces(SagaRow saga, SagaModel model, int step, List<Piece> pieces)
+  private List<Piece> addPieces(RunningSaga saga, SagaModel model, int step, List<Piece> pieces)
       throws Failure {
     Plan.Entry<Object> entry = model.step(step);
     int first = pieces.size();
@@ -451,7 +452,7 @@ final class Planner {
   }
 
   /** Keeps all that one turn of a saga can write well inside one log entry. */
-  private void checkLimits(SagaRow saga, List<Piece> pieces) throws Failure {
+  private void checkLimits(RunningSaga saga, List<Piece> pieces) throws Failure {
     if (saga.status == SagaRow.Status.FINISHING) {
       return; // Work after the decision is never undone, so it is stored and run a page at a time.
     }
@@ -475,24 +476,24 @@ final class Planner {
     }
   }
 
-  static int size(SagaRow saga, Piece piece) {
+  static int size(RunningSaga saga, Piece piece) {
     return piece.body().length + piece.branch().target.size() + saga.address.size();
   }
 
-  /** The result of a saga whose steps have all applied, or no bytes if it is null. */
-  byte[] result(SagaRow saga, SagaModel model) throws Failure {
+  /** The result of a saga whose steps have all applied, or none if it is null. */
+  SagaResult result(RunningSaga saga, SagaModel model) throws Failure {
     return hasNoResult(saga, model)
-        ? Bytes.EMPTY
+        ? SagaResult.NONE
         : context.user.runFirmly(saga.address, stageOf(saga), () -> resultOf(saga, model));
   }
 
   /** The result of a child that has done all that can be undone, as its parent takes it. */
-  byte[] resultFor(ParentLink parent, SagaRow saga, SagaModel model) throws Failure {
+  byte[] resultFor(ParentLink parent, RunningSaga saga, SagaModel model) throws Failure {
     return children.resultFor(parent, saga, model, new Done(saga, model));
   }
 
   /** Whether that shows without running any of the application's code. */
-  private static boolean hasNoResult(SagaRow saga, SagaModel model) {
+  private static boolean hasNoResult(RunningSaga saga, SagaModel model) {
     return model.saga().result() instanceof Planned<?, ?> step
         && model.step(step.index()).kind() == Plan.Kind.ONE
         && !saga.branches.isEmpty()
@@ -500,13 +501,16 @@ final class Planner {
         && !saga.branches.getLast().hasDetail;
   }
 
-  private byte[] resultOf(SagaRow saga, SagaModel model) throws Failure {
+  private SagaResult resultOf(RunningSaga saga, SagaModel model) throws Failure {
     Result<?> result = model.saga().result();
     Object value = result == null ? null : NoResult.hidden(new Done(saga, model).value(result));
-    byte[] shown = value == null ? Bytes.EMPTY : shown(value);
-    saga.resultHash = value == null ? 0 : catalog.answerTypes().hashOfValue(value);
-    saga.resultClasses = value == null ? List.of() : catalog.keptResults().namesIn(value);
-    return value == null ? Bytes.EMPTY : encodeResult(saga, value, shown);
+    if (value == null) {
+      return SagaResult.NONE;
+    }
+    byte[] shown = shown(value);
+    long typeHash = catalog.answerTypes().hashOfValue(value);
+    List<String> classes = catalog.keptResults().namesIn(value);
+    return new SagaResult(encodeResult(saga, value, shown), typeHash, classes, false);
   }
 
   /** It comes first, since all else reads the whole result, which may not fit in memory. */
@@ -526,7 +530,7 @@ final class Planner {
    * A callback must get the result as it was, even one that a repeated start brings after the end.
    * Clients get it as its annotations show it. Each form has the limit on size to itself.
    */
-  private byte[] encodeResult(SagaRow saga, Object value, byte[] shown) throws Failure {
+  private byte[] encodeResult(RunningSaga saga, Object value, byte[] shown) throws Failure {
     ReplyTo replyTo = saga.hasCallback ? originOf(saga).replyTo() : null;
     ObjectModel object = replyTo == null ? null : catalog.object(replyTo.object().type());
     Handler callback = replyTo == null || object == null ? null : object.handler(replyTo.handler());
@@ -539,13 +543,13 @@ final class Planner {
   }
 
   /** Use it only inside the application's code. */
-  Progress progress(SagaRow saga, SagaModel model) {
+  Progress progress(RunningSaga saga, SagaModel model) {
     return new Done(saga, model);
   }
 
   /** Reads earlier steps' results from their rows, as a plan's function asks for them. */
   private final class Done implements Progress {
-    private final SagaRow saga;
+    private final RunningSaga saga;
     private final SagaModel model;
 
     /** How many stages' results may be read. */
@@ -557,11 +561,11 @@ final class Planner {
     /** A bit for each step that is known to have no results. A race only costs another look. */
     private BigInteger resultless = BigInteger.ZERO;
 
-    Done(SagaRow saga, SagaModel model) {
+    Done(RunningSaga saga, SagaModel model) {
       this(saga, model, saga.stages);
     }
 
-    Done(SagaRow saga, SagaModel model, int stages) {
+    Done(RunningSaga saga, SagaModel model, int stages) {
       this.stages = stages;
       this.saga = saga;
       this.model = model;

@@ -33,12 +33,12 @@ final class PublishedResults {
   }
 
   /** Whether it waits for a signal, and has something to show to whoever must send that. */
-  boolean needsAttention(SagaRow saga) {
+  boolean needsAttention(RunningSaga saga) {
     return publishingPlan(saga) != null && saga.awaitedStep() >= 0;
   }
 
   /** Adds {@code awaiting} and {@code results}, if its plan publishes anything. */
-  JsonObject describe(SagaRow saga, JsonObject status) {
+  JsonObject describe(RunningSaga saga, JsonObject status) {
     SagaModel plan = publishingPlan(saga);
     if (plan == null) {
       return status;
@@ -60,9 +60,8 @@ final class PublishedResults {
         .json("typeHashes", hashes.size() > 1 ? hashes.toBytes() : Bytes.EMPTY);
   }
 
-  private @Nullable SagaModel publishingPlan(SagaRow saga) {
-    boolean forward = !saga.ended() && saga.status != SagaRow.Status.COMPENSATING;
-    SagaModel plan = forward ? planner.planOf(saga) : null;
+  private @Nullable SagaModel publishingPlan(RunningSaga saga) {
+    SagaModel plan = saga.status != SagaRow.Status.COMPENSATING ? planner.planOf(saga) : null;
     return plan == null || plan.saga().published().isEmpty() ? null : plan;
   }
 
@@ -74,7 +73,7 @@ final class PublishedResults {
   }
 
   /** One that fails is left out, and the failure is logged, since the status must still be read. */
-  private Shown valueOf(SagaRow saga, SagaModel plan, Plan.Published published) {
+  private Shown valueOf(RunningSaga saga, SagaModel plan, Plan.Published published) {
     try {
       return context.user.runFirmly(
           saga.address,

@@ -30,20 +30,20 @@ final class ResidentSagas extends Resident {
 
   private static final int RECORD_BYTES = 24;
 
-  private final List<SagaRow> changed = new ArrayList<>();
+  private final List<RunningSaga> changed = new ArrayList<>();
 
   /** Records name a saga by its place here. At least half are free, so one is soon found. */
-  private @Nullable SagaRow[] byNumber = new SagaRow[16];
+  private @Nullable RunningSaga[] byNumber = new RunningSaga[16];
 
   /** A hash table of the same length, chained through the sagas, to spare replies cache misses. */
-  private @Nullable SagaRow[] byHash = new SagaRow[byNumber.length];
+  private @Nullable RunningSaga[] byHash = new RunningSaga[byNumber.length];
 
   private int count;
   private int lastNumber;
   private long bytes;
 
-  @Nullable SagaRow get(Address address) {
-    SagaRow saga = byHash[bucketOf(address)];
+  @Nullable RunningSaga get(Address address) {
+    RunningSaga saga = byHash[bucketOf(address)];
     while (saga != null && !saga.address.equals(address)) {
       saga = saga.nextInBucket;
     }
@@ -51,15 +51,15 @@ final class ResidentSagas extends Resident {
   }
 
   /** The same, more cheaply, for the saga whose steps have that nonce. */
-  @Nullable SagaRow get(Address address, long nonce) {
-    SagaRow saga = byHash[bucketOf(address)];
+  @Nullable RunningSaga get(Address address, long nonce) {
+    RunningSaga saga = byHash[bucketOf(address)];
     while (saga != null && saga.nonce != nonce) {
       saga = saga.nextInBucket;
     }
     return saga;
   }
 
-  @Nullable SagaRow firstInBucket(int hash) {
+  @Nullable RunningSaga firstInBucket(int hash) {
     return byHash[hash & (byHash.length - 1)];
   }
 
@@ -77,16 +77,16 @@ final class ResidentSagas extends Resident {
   }
 
   /** The visitor may {@link #drop} its saga. */
-  void forEach(Consumer<SagaRow> visitor) {
+  void forEach(Consumer<RunningSaga> visitor) {
     for (int i = 0; i < byNumber.length && !isEmpty(); i++) {
-      SagaRow saga = byNumber[i];
+      RunningSaga saga = byNumber[i];
       if (saga != null) {
         visitor.accept(saga);
       }
     }
   }
 
-  void add(SagaRow saga) {
+  void add(RunningSaga saga) {
     if (2 * count >= byNumber.length) {
       lastNumber = byNumber.length;
     }
@@ -96,10 +96,10 @@ final class ResidentSagas extends Resident {
     place(saga, lastNumber);
   }
 
-  private void place(SagaRow saga, int number) {
+  private void place(RunningSaga saga, int number) {
     if (number >= byNumber.length) {
       byNumber = Arrays.copyOf(byNumber, 2 * Integer.highestOneBit(number));
-      byHash = new SagaRow[byNumber.length];
+      byHash = new RunningSaga[byNumber.length];
       forEach(this::link);
     }
     saga.number = number;
@@ -108,16 +108,16 @@ final class ResidentSagas extends Resident {
     link(saga);
   }
 
-  private void link(SagaRow saga) {
+  private void link(RunningSaga saga) {
     int bucket = bucketOf(saga.address);
     saga.nextInBucket = byHash[bucket];
     byHash[bucket] = saga;
   }
 
-  private void unlink(SagaRow saga) {
+  private void unlink(RunningSaga saga) {
     int bucket = bucketOf(saga.address);
-    SagaRow before = null;
-    for (SagaRow each = byHash[bucket]; each != saga; each = before.nextInBucket) {
+    RunningSaga before = null;
+    for (RunningSaga each = byHash[bucket]; each != saga; each = before.nextInBucket) {
       before = requireNonNull(each);
     }
     if (before == null) {
@@ -129,14 +129,16 @@ final class ResidentSagas extends Resident {
   }
 
   /** Counts what a saga has gained. */
-  void grew(SagaRow saga, int more) {
+  void grew(RunningSaga saga, int more) {
     saga.residentBytes += more;
     bytes += more;
     defer(more);
   }
 
-  /** Has the open batch record what has become of a saga, which must be {@link SagaRow#isPlain}. */
-  void changed(SagaRow saga) {
+  /**
+   * Has the open batch record what has become of a saga, which must be {@link RunningSaga#isPlain}.
+   */
+  void changed(RunningSaga saga) {
     if (!saga.unrecorded) {
       saga.unrecorded = true;
       changed.add(saga);
@@ -148,7 +150,7 @@ final class ResidentSagas extends Resident {
   }
 
   /** Only a step's time limit moves it, and only a whole record holds it. */
-  void setWake(SagaRow saga, long time) {
+  void setWake(RunningSaga saga, long time) {
     if (saga.wakeAt != time) {
       recordAfresh(saga);
     }
@@ -156,7 +158,7 @@ final class ResidentSagas extends Resident {
   }
 
   /** Has its next record hold all of it. */
-  void recordAfresh(SagaRow saga) {
+  void recordAfresh(RunningSaga saga) {
     if (saga.recordedStatus != null) {
       saga.recordedStatus = null;
       record(DROPPED).varint(saga.number);
@@ -164,7 +166,7 @@ final class ResidentSagas extends Resident {
     }
   }
 
-  void drop(SagaRow saga) {
+  void drop(RunningSaga saga) {
     if (saga.recordedStatus != null) {
       record(DROPPED).varint(saga.number);
     }
@@ -172,13 +174,13 @@ final class ResidentSagas extends Resident {
     count--;
     byNumber[saga.number] = null;
     bytes -= saga.residentBytes;
-    saga.number = SagaRow.NOT_RESIDENT;
+    saga.number = RunningSaga.NOT_RESIDENT;
   }
 
   @Override
   protected void recordDeferred() {
     for (int i = 0; i < changed.size(); i++) {
-      SagaRow saga = changed.get(i);
+      RunningSaga saga = changed.get(i);
       if (saga.isResident()) {
         if (saga.recordedStatus == null) {
           recordWhole(saga);
@@ -191,7 +193,7 @@ final class ResidentSagas extends Resident {
     changed.clear();
   }
 
-  private static void markRecorded(SagaRow saga) {
+  private static void markRecorded(RunningSaga saga) {
     saga.unrecorded = false;
     saga.recordedStatus = saga.status;
     for (int i = 0; i < saga.branches.size(); i++) {
@@ -217,7 +219,7 @@ final class ResidentSagas extends Resident {
     }
   }
 
-  private void recordWhole(SagaRow saga) {
+  private void recordWhole(RunningSaga saga) {
     Output out = saga.address.writeTo(record(WHOLE).varint(saga.number));
     saga.writeState(out);
     requireNonNull(saga.origin).writeTo(out.varint(saga.residentBytes));
@@ -227,8 +229,9 @@ final class ResidentSagas extends Resident {
   }
 
   private void replayWhole(int number, Input in) {
-    SagaRow saga = new SagaRow(Address.read(in));
-    saga.readState(in);
+    if (!(SagaRow.readState(Address.read(in), in) instanceof RunningSaga saga)) {
+      throw new MalformedException("a resident saga has ended");
+    }
     saga.residentBytes = in.varint();
     saga.origin = SagaStore.Origin.read(in);
     for (int i = 0; i < saga.branches.size(); i++) {
@@ -239,7 +242,7 @@ final class ResidentSagas extends Resident {
     markRecorded(saga);
   }
 
-  private void recordAdvance(SagaRow saga) {
+  private void recordAdvance(RunningSaga saga) {
     Output out = saga.journal.writeTo(record(ADVANCED).varint(saga.number));
     out.varint(saga.phaseAt - saga.startedAt).varint(saga.stages);
     out.varint(saga.messageBytes).varint(saga.residentBytes);
@@ -256,7 +259,7 @@ final class ResidentSagas extends Resident {
     out.varint(0);
   }
 
-  private void replayAdvance(SagaRow saga, Input in) {
+  private void replayAdvance(RunningSaga saga, Input in) {
     saga.journal = Head.read(in);
     saga.phaseAt = saga.startedAt + in.varlong();
     saga.stages = in.varint();
@@ -281,7 +284,7 @@ final class ResidentSagas extends Resident {
     }
   }
 
-  private static void readDetail(SagaRow saga, int index, Input in) {
+  private static void readDetail(RunningSaga saga, int index, Input in) {
     Branch branch = saga.branches.get(index);
     branch.detail = branch.hasDetail ? SagaStore.Detail.read(in, saga, index) : null;
   }

@@ -42,7 +42,7 @@ final class SagaAdmission {
     this.calls = calls;
   }
 
-  void check(Request.Start start, SagaRow saga, SagaModel model, Object input) throws Failure {
+  void check(Request.Start start, RunningSaga saga, SagaModel model, Object input) throws Failure {
     if (outbox.full()) {
       throw new Failure(ResultCode.BUSY, "the shard has too many messages still to deliver");
     }

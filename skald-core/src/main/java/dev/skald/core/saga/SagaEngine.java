@@ -12,12 +12,10 @@ import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.RefusedMessages;
 import dev.skald.core.context.Scan;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.digest.FirstAnswers;
 import dev.skald.core.digest.RequestBody;
 import dev.skald.core.index.Owners;
 import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Entry;
-import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.journal.Redactor;
 import dev.skald.core.request.JsonObject;
@@ -38,9 +36,6 @@ import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.ServiceModel;
 import dev.skald.model.catalog.UnavailableCodeException;
 import dev.skald.model.deploy.Agreement;
-import dev.skald.model.json.AnswerTypes;
-import dev.skald.model.json.Json;
-import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
@@ -51,13 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The way in to a shard's sagas, for clients, objects' replies, calls' outcomes and timers. */
 public final class SagaEngine {
-  private static final String AMBIGUOUS =
-      "the saga completed, but format 2 did not store whether \"@version\" is part of its result";
-
-  private static final Response NO_RESULT = Response.ok(Bytes.EMPTY);
-  private static final Response COMPLETED =
-      Response.ok(new JsonObject().text("status", SagaRow.Status.COMPLETED.label).toBytes());
-
   private final TurnContext context;
   private final Journal journal;
   private final Redactor redactor;
@@ -71,6 +59,7 @@ public final class SagaEngine {
   private final SagaRepeats repeats;
   private final Interventions interventions;
   private final PublishedResults published;
+  private final SagaViews views;
   private final IndexedSagas indexed;
   private final FamilyInbox relatives;
   private final OutcomeFeed outcomes;
@@ -98,8 +87,9 @@ public final class SagaEngine {
     repeats = new SagaRepeats(store, journal);
     interventions = new Interventions(context, store, planner, machine, outbox, refused, repeats);
     published = new PublishedResults(context, planner);
+    views = new SagaViews(context, planner, machine, published);
     indexed =
-        new IndexedSagas(context, store, planner, repeats, postings, this::stepOf, this::rowOf);
+        new IndexedSagas(context, store, planner, repeats, postings, views::stepOf, views::rowOf);
     if (context.catalog.indexes().stream().anyMatch(IndexModel::findsSagas)) {
       store.indexer = indexed::changed;
       store.indexesSteps = context.catalog.indexes().stream().anyMatch(IndexModel::readsStep);
@@ -133,27 +123,31 @@ public final class SagaEngine {
       }
       model = startable(address, model);
       UserCode.Parsed<Object> input = body.read(model.input());
-      saga = draft(address, model.terms(), body, context.restores.epoch());
-      saga.trace = request.trace();
-      admission.check(request, saga, model, input.value());
+      RunningSaga started = draft(address, model.terms(), body, context.restores.epoch());
+      started.trace = request.trace();
+      admission.check(request, started, model, input.value());
       context.names.use(id);
       machine.start(
-          saga,
+          started,
           Entry.client(request.caller()),
           new SagaStore.Origin(input.json(), null),
           input.value());
+      saga = started.current();
 
     } else if (interventions.isInternal(saga)) {
       throw Interventions.notOpen(address);
     } else if (!repeats.ofStart(body, saga, interventions.plansOf(saga))) {
       throw new Failure(ResultCode.CONFLICT, "a saga with that id was started with another body");
     }
-    int waitMillis = published.needsAttention(saga) ? 0 : request.waitMillis();
+    int waitMillis =
+        saga instanceof RunningSaga running && published.needsAttention(running)
+            ? 0
+            : request.waitMillis();
     report(saga, waitMillis, ResultCode.ACCEPTED, group, answer);
   }
 
-  private SagaRow draft(Address address, SagaModel.Terms terms, RequestBody body, int epoch) {
-    SagaRow saga = store.draft(address, terms, epoch);
+  private RunningSaga draft(Address address, SagaModel.Terms terms, RequestBody body, int epoch) {
+    RunningSaga saga = store.draft(address, terms, epoch);
     saga.digest = body.digest();
     return saga;
   }
@@ -183,7 +177,7 @@ public final class SagaEngine {
     Key id = context.names.rowOf(start.saga());
     if (!context.names.isUsed(id)) {
       RequestBody body = RequestBody.fromHandler(context, start.saga(), start.input());
-      SagaRow saga = draft(start.saga(), start.terms(), body, start.epoch());
+      RunningSaga saga = draft(start.saga(), start.terms(), body, start.epoch());
       context.names.use(id);
       machine.start(
           saga,
@@ -218,107 +212,38 @@ public final class SagaEngine {
 
   private void report(
       SagaRow saga, int waitMillis, ResultCode ifRunning, long group, Consumer<Response> answer) {
-    if (saga.ended() || waitMillis == 0) {
-      answer.accept(describe(saga, ifRunning));
+    if (saga instanceof RunningSaga running && waitMillis != 0) {
+      waiters.add(running, waitMillis, ifRunning, group, answer);
     } else {
-      waiters.add(saga, waitMillis, ifRunning, group, answer);
+      answer.accept(describe(saga, ifRunning));
     }
   }
 
   private Response describe(SagaRow saga, ResultCode ifRunning) {
-    if (saga.status == SagaRow.Status.COMPLETED
-        && saga.result.length == 0
-        && !saga.purged
-        && !saga.lacksResult()) {
-      return COMPLETED;
-    } else if (saga.resultIsAmbiguous) {
-      return Response.problem(
-          ResultCode.GONE, AMBIGUOUS + ": " + new String(Stored.json(saga.result), UTF_8));
-    }
-    try {
-      return new Response(
-          saga.ended() ? ResultCode.OK : ifRunning,
-          published.describe(saga, describe(saga, resultOf(saga), new JsonObject())).toBytes());
-    } catch (Failure unmigrated) {
-      return unmigrated.toResponse();
-    }
-  }
-
-  private Response resultOf(SagaRow saga) throws Failure {
-    if (saga.lacksResult()) {
-      throw new Failure(
-          ResultCode.GONE,
-          "the saga completed, but only its steps' results were kept, in its journal: "
-              + saga.reason);
-    }
-    return saga.result.length == 0 || saga.resultIsAmbiguous
-        ? NO_RESULT
-        : new FirstAnswers(context)
-            .ofSaga(
-                saga.address, saga.endedVersion, saga.result, saga.resultClasses, saga.resultHash);
-  }
-
-  private JsonObject describe(SagaRow saga, Response result, JsonObject json) {
-    if (saga.resultIsAmbiguous) {
-      return json.text("status", saga.status.label).text("reason", AMBIGUOUS);
-    }
-    json.text("status", saga.status.label).json("result", result.body());
-    json.text("typeHash", AnswerTypes.text(result.typeHash()));
-    if (saga.purged) {
-      json.json("purged", Json.write(true));
-    }
-    json.text("step", stepOf(saga));
-    machine.family.describe(saga, json);
-    Tries.describe(saga, json);
-    return markDecided(saga, json)
-        .text("reason", saga.reason)
-        .text("stalled", saga.ended() ? "" : stalled(saga));
-  }
-
-  private String stepOf(SagaRow saga) {
-    return saga.ended() || !saga.reason.isEmpty() ? saga.failedStep : machine.currentStep(saga);
-  }
-
-  /** A saga that waits for a signal has not yet tried to use its plan, but will need it. */
-  private String stalled(SagaRow saga) {
-    String waiting = machine.inDoubt.whyWaiting(saga);
-    String stored = waiting.isEmpty() ? saga.stalled(true) : waiting;
-    boolean needsPlan = saga.status != SagaRow.Status.COMPENSATING;
-    return stored.isEmpty() && needsPlan && planner.planOf(saga) == null
-        ? Planner.lacking(saga)
-        : stored;
+    return views.status(saga, ifRunning);
   }
 
   public Response listRunning(String cursor, int limit) throws Failure {
     return Scan.ofShard(
-        context, store.running::page, Table.SAGA_INPUT, cursor, limit, "sagas", this::summary);
-  }
-
-  private JsonObject summary(Key input) {
-    Address address = Address.read(input.from(Table.OWNER_AT));
-    SagaRow saga = running(address);
-    return describe(
-        saga,
-        NO_RESULT,
-        new JsonObject()
-            .text("type", address.type())
-            .text("id", address.key())
-            .number("version", saga.terms.version())
-            .number("startedAt", saga.startedAt));
+        context,
+        store.running::page,
+        Table.SAGA_INPUT,
+        cursor,
+        limit,
+        "sagas",
+        input -> views.summary(running(Address.read(input.from(Table.OWNER_AT)))));
   }
 
   /** Adds the status of {@code owner}, if that is a saga. */
   public JsonObject addStatus(Address owner, JsonObject json) {
     SagaRow saga = store.load(owner);
-    if (saga != null) {
-      machine.family.describe(saga, json);
-    }
-    return saga == null ? json : markDecided(saga, json.text("status", saga.status.label));
+    return saga == null ? json : views.addBriefStatus(saga, json);
   }
 
   /** The name of the step, fallback or round that makes the call. Empty if no saga waits for it. */
   public String stepOf(Call call) {
-    SagaRow saga = call.purpose() == Call.Purpose.ACTION ? null : store.load(call.owner());
+    RunningSaga saga =
+        call.purpose() == Call.Purpose.ACTION ? null : store.loadRunning(call.owner());
     int index = call.key().branch();
     return saga == null || index >= saga.branches.size()
         ? ""
@@ -327,14 +252,14 @@ public final class SagaEngine {
 
   /** As JSON, the calls that a lost cluster may have made in place of this saga's, or no bytes. */
   public byte[] otherKeys(Address owner) {
-    SagaRow saga = store.load(owner);
+    RunningSaga saga = store.loadRunning(owner);
     return saga == null ? Bytes.EMPTY : machine.inDoubt.otherKeys(saga);
   }
 
   /** Runs {@code dismissal}, and lets {@code owner} go on if it is a saga that waited for that. */
   public boolean dismiss(Address owner, String id, BooleanSupplier dismissal) {
-    SagaRow saga = store.load(owner);
-    boolean waited = saga != null && !saga.ended() && !machine.inDoubt.whyWaiting(saga).isEmpty();
+    RunningSaga saga = store.loadRunning(owner);
+    boolean waited = saga != null && !machine.inDoubt.whyWaiting(saga).isEmpty();
     boolean dismissed = dismissal.getAsBoolean();
     if (saga != null && waited) {
       saga.restartDeadline(context.now());
@@ -342,11 +267,6 @@ public final class SagaEngine {
       machine.inDoubt.afterDismissal(saga, id, () -> wake(saga, false));
     }
     return dismissed;
-  }
-
-  /** A saga past its point of no return is still "running", but can't be cancelled. */
-  private static JsonObject markDecided(SagaRow saga, JsonObject json) {
-    return saga.status == SagaRow.Status.FINISHING ? json.json("decided", Json.write(true)) : json;
   }
 
   public Response find(Search.Sagas search, String cursor, int limit) throws Failure {
@@ -366,53 +286,23 @@ public final class SagaEngine {
   }
 
   public Response outcomes(String type, String cursor, int limit) throws Failure {
-    return outcomes.page(type, cursor, limit, this::rowInFeed);
+    return outcomes.page(type, cursor, limit, views::rowInFeed);
   }
 
   private @Nullable JsonObject match(Search.Sagas search, Address address) {
     SagaRow saga = search.names(address) ? store.load(address) : null;
-    return saga != null && search.matches(saga.status.label, saga.startedAt) ? rowOf(saga) : null;
+    return saga != null && search.matches(saga.status.label, saga.startedAt)
+        ? views.rowOf(saga)
+        : null;
   }
 
   public Owners indexed() {
     return indexed;
   }
 
-  private JsonObject rowOf(SagaRow saga) {
-    try {
-      return rowOf(saga, resultOf(saga));
-    } catch (Failure unmigrated) {
-      return rowOf(saga, NO_RESULT).text("error", unmigrated.reason());
-    }
-  }
-
-  /** A follower gets each row once, so it waits out a failure that may pass. */
-  private JsonObject rowInFeed(SagaRow saga) throws Failure {
-    try {
-      return rowOf(saga, resultOf(saga));
-    } catch (Failure unmigrated) {
-      if (unmigrated.code().isTransient()) {
-        throw unmigrated;
-      }
-      return rowOf(saga);
-    }
-  }
-
-  private JsonObject rowOf(SagaRow saga, Response result) {
-    Address address = saga.address;
-    JsonObject json = new JsonObject().text("type", address.type()).text("id", address.key());
-    if (saga.startedAt != 0) {
-      json.number("startedAt", saga.startedAt);
-    }
-    if (saga.startedAt != 0 && saga.ended()) {
-      json.number("endedAt", saga.phaseAt);
-    }
-    return describe(saga, result, json);
-  }
-
   public Response journal(Address address, String cursor, int limit) throws Failure {
     SagaRow saga = interventions.existing(address);
-    return journal.page(address, saga.journal, saga.purged ? 0 : saga.startedAt, cursor, limit);
+    return journal.page(address, saga.journal, saga.isPurged() ? 0 : saga.startedAt, cursor, limit);
   }
 
   public Response signal(Request.Signal request) throws Failure {
@@ -437,8 +327,7 @@ public final class SagaEngine {
 
   /** Removes an ended saga's input and results. What tells a repeat from a new start stays. */
   public Response purge(Request.Purge request) throws Failure {
-    SagaRow saga = interventions.existing(request.address());
-    if (!saga.ended()) {
+    if (!(interventions.existing(request.address()) instanceof EndedSaga saga)) {
       throw new Failure(ResultCode.CONFLICT, "only a saga that has ended can be purged");
     }
     copies.purge(saga);
@@ -446,15 +335,11 @@ public final class SagaEngine {
     indexed.purged(saga);
     if (!saga.purged) {
       redactor.add(saga.address, saga.journal);
-      saga.purged = true;
-      saga.reason = "";
-      saga.result = Bytes.EMPTY;
-      saga.resultIsAmbiguous = false;
-      saga.journal = Head.NONE;
+      saga.purge();
       String sender = Entry.client(request.caller());
       store.record(
           saga, new Entry(sender, "purge", "", Bytes.EMPTY, Entry.Verdict.APPLIED, Bytes.EMPTY));
-      store.saveProgress(saga);
+      store.saveEither(saga);
     }
     return describe(saga, ResultCode.OK);
   }
@@ -499,7 +384,7 @@ public final class SagaEngine {
 
   public void receive(Envelope.StepReply reply) {
     // A saga outlives every reply that it needs; only one that an undo overtook can come later.
-    SagaRow saga = store.sender(reply.saga(), reply.key());
+    RunningSaga saga = store.sender(reply.saga(), reply.key());
     if (saga == null) {
       return;
     }
@@ -541,7 +426,7 @@ public final class SagaEngine {
   }
 
   public void callApplied(Call call, byte[] result) {
-    SagaRow saga = running(call.owner());
+    RunningSaga saga = running(call.owner());
     if (call.purpose() == Call.Purpose.UNDO) {
       machine.undone(saga, call.key().branch());
     } else {
@@ -553,7 +438,7 @@ public final class SagaEngine {
     }
   }
 
-  private byte[] resultToKeep(SagaRow saga, Call call, byte[] result) {
+  private byte[] resultToKeep(RunningSaga saga, Call call, byte[] result) {
     ServiceModel service =
         context.catalog.service(saga.branches.get(call.key().branch()).target.type());
     ActionModel action = service == null ? null : service.action(call.action());
@@ -575,7 +460,7 @@ public final class SagaEngine {
   /** A call needs another build. If that is being rolled out, its saga waits for it. */
   public void callDeferred(Call call, long nextAttempt) {
     if (!context.agreement().outdated().isEmpty()) {
-      SagaRow saga = running(call.owner());
+      RunningSaga saga = running(call.owner());
       machine.awaitUpgrade(saga, call.key().branch(), nextAttempt);
       machine.save(saga);
     }
@@ -583,7 +468,7 @@ public final class SagaEngine {
 
   /** Journals an operator's word on a call. What follows from it is recorded next. */
   public void callResolved(Call call, String finding) {
-    SagaRow saga = running(call.owner());
+    RunningSaga saga = running(call.owner());
     new SagaJournal(context, store, planner)
         .resolved(saga, call.key().branch(), call.idempotencyKey(), finding);
     machine.inDoubt.resolved(saga);
@@ -592,23 +477,23 @@ public final class SagaEngine {
 
   /** Whether the saga that made that call still waits for its end. */
   public boolean awaits(Call step) {
-    SagaRow saga = store.sender(step.owner(), step.key());
+    RunningSaga saga = store.sender(step.owner(), step.key());
     return saga != null && saga.branches.get(step.key().branch()).state == Branch.State.PENDING;
   }
 
   public boolean isBeingUndone(Address address) {
-    return running(address).status == SagaRow.Status.COMPENSATING;
+    return requireNonNull(store.load(address)).status == SagaRow.Status.COMPENSATING;
   }
 
   /** When the saga will give up on that branch. */
   public long deadline(Address address, int branch) {
-    SagaRow saga = running(address);
+    RunningSaga saga = running(address);
     return Math.min(saga.deadline(), saga.branches.get(branch).limitAt());
   }
 
   /** For a shard that has no leader yet. The saga must be running. */
   public static void setEpochIfStartedBy(Rows rows, Address address, long time, int epoch) {
-    SagaRow saga = requireNonNull(SagaStore.stored(rows, address));
+    RunningSaga saga = SagaStore.spilled(rows, address);
     if (saga.startedAt <= time) {
       saga.epoch = epoch;
       rows.put(saga.key(), saga);
@@ -622,8 +507,9 @@ public final class SagaEngine {
 
   /** Lists a running saga as stalled, if this build can't take it forward. */
   public void listIfPlanIsMissing(Address address) {
-    SagaRow saga = running(address);
-    if (!saga.listed
+    RunningSaga saga = store.loadRunning(address);
+    if (saga != null
+        && !saga.listed
         && saga.status != SagaRow.Status.COMPENSATING
         && planner.planOf(saga) == null) {
       wake(saga, false);
@@ -632,10 +518,13 @@ public final class SagaEngine {
 
   /** Tries a stalled saga's work again now. */
   public void retry(Address address) {
-    wake(running(address), true);
+    RunningSaga saga = store.loadRunning(address);
+    if (saga != null) {
+      wake(saga, true);
+    }
   }
 
-  private void wake(SagaRow saga, boolean retryNow) {
+  private void wake(RunningSaga saga, boolean retryNow) {
     interventions.takeDeferred(saga);
     if (!saga.ended() && !saga.timeStands()) {
       machine.wake(saga, retryNow);
@@ -665,7 +554,7 @@ public final class SagaEngine {
         wakeOldestAside();
         continue;
       }
-      SagaRow saga = running(address);
+      RunningSaga saga = running(address);
       if (hasSlowReceiver(saga)) {
         store.setAside(address);
       } else {
@@ -674,7 +563,7 @@ public final class SagaEngine {
     }
   }
 
-  private boolean hasSlowReceiver(SagaRow saga) {
+  private boolean hasSlowReceiver(RunningSaga saga) {
     for (Branch branch : saga.branches) {
       if (branch.kind == Branch.Kind.OBJECT
           && (outbox.isSlow(branch.target, Lane.URGENT)
@@ -721,7 +610,7 @@ public final class SagaEngine {
     waiters.tick(store);
   }
 
-  private SagaRow running(Address address) {
-    return requireNonNull(store.load(address), "a running saga has no row");
+  private RunningSaga running(Address address) {
+    return SagaStore.requireRunning(store.load(address));
   }
 }

@@ -21,21 +21,21 @@ final class SagaJournal {
     this.planner = planner;
   }
 
-  void started(SagaRow saga, String sender, byte[] input) {
+  void started(RunningSaga saga, String sender, byte[] input) {
     store.record(saga, new Entry(sender, "start", "", input, Entry.Verdict.STARTED, Bytes.EMPTY));
   }
 
-  void signalled(SagaRow saga, String sender, String name, byte[] value) {
+  void signalled(RunningSaga saga, String sender, String name, byte[] value) {
     store.record(saga, new Entry(sender, name, "", value, Entry.Verdict.APPLIED, Bytes.EMPTY));
   }
 
-  void passedOver(SagaRow saga, String sender, String name, byte[] value, String why) {
+  void passedOver(RunningSaga saga, String sender, String name, byte[] value, String why) {
     store.record(
         saga, new Entry(sender, name, "", value, Entry.Verdict.DROPPED, why.getBytes(UTF_8)));
   }
 
   /** Records what became of a branch, which also ends a span of the saga's trace. */
-  void branch(SagaRow saga, int index, Entry.Verdict verdict, byte[] detail) {
+  void branch(RunningSaga saga, int index, Entry.Verdict verdict, byte[] detail) {
     Branch branch = saga.branches.get(index);
     String name = planner.tryName(saga, branch);
     store.record(
@@ -44,11 +44,11 @@ final class SagaJournal {
   }
 
   /** A wait has had its signal, whose own entry tells of that. */
-  void waited(SagaRow saga, Branch wait) {
+  void waited(RunningSaga saga, Branch wait) {
     measure(saga, wait, wait.target, Entry.Verdict.APPLIED);
   }
 
-  private void measure(SagaRow saga, Branch branch, Address target, Entry.Verdict verdict) {
+  private void measure(RunningSaga saga, Branch branch, Address target, Entry.Verdict verdict) {
     SagaModel plan = planner.planOf(saga);
     if (plan != null) {
       Measures.Outcome outcome =
@@ -68,7 +68,7 @@ final class SagaJournal {
   }
 
   /** The same for one of a branch's children. */
-  void child(SagaRow saga, int index, Address child, Entry.Verdict verdict, byte[] detail) {
+  void child(RunningSaga saga, int index, Address child, Entry.Verdict verdict, byte[] detail) {
     String name = planner.stepName(saga, saga.branches.get(index).step);
     store.record(saga, new Entry(child, name, Entry.keyOf(index), Bytes.EMPTY, verdict, detail));
     if (verdict != Entry.Verdict.STARTED) {
@@ -76,7 +76,7 @@ final class SagaJournal {
     }
   }
 
-  void resolved(SagaRow saga, int index, String callKey, String finding) {
+  void resolved(RunningSaga saga, int index, String callKey, String finding) {
     String step = planner.tryName(saga, saga.branches.get(index));
     store.record(
         saga,
@@ -89,17 +89,17 @@ final class SagaJournal {
             finding.getBytes(UTF_8)));
   }
 
-  void decidedToFinish(SagaRow saga) {
+  void decidedToFinish(RunningSaga saga) {
     own(saga, "", Entry.Verdict.DECIDED, Bytes.EMPTY);
   }
 
-  void decidedToUndo(SagaRow saga) {
+  void decidedToUndo(RunningSaga saga) {
     own(saga, saga.failedStep, Entry.Verdict.COMPENSATING, saga.reason.getBytes(UTF_8));
   }
 
-  void ended(SagaRow saga) {
+  void ended(RunningSaga saga, SagaResult result) {
     boolean completed = saga.status == SagaRow.Status.COMPLETED;
-    own(saga, "", completed ? Entry.Verdict.COMPLETED : Entry.Verdict.COMPENSATED, saga.result);
+    own(saga, "", completed ? Entry.Verdict.COMPLETED : Entry.Verdict.COMPENSATED, result.stored());
     // It can be undone without its own version of the plan.
     SagaModel plan = saga.plan != null ? saga.plan : context.catalog.saga(saga.address.type());
     if (plan != null) {
@@ -107,7 +107,7 @@ final class SagaJournal {
     }
   }
 
-  private void own(SagaRow saga, String step, Entry.Verdict verdict, byte[] detail) {
+  private void own(RunningSaga saga, String step, Entry.Verdict verdict, byte[] detail) {
     store.record(saga, new Entry("saga", step, "", Bytes.EMPTY, verdict, detail));
   }
 }

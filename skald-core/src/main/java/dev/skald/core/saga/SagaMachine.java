@@ -48,7 +48,7 @@ final class SagaMachine {
   final UnusedSignals unusedSignals;
 
   /** Told when a saga ends, or begins to wait for a signal with results to show. */
-  private final Consumer<SagaRow> tellWaiters;
+  private final Consumer<RunningSaga> tellWaiters;
 
   SagaMachine(
       TurnContext context,
@@ -57,7 +57,7 @@ final class SagaMachine {
       SagaAdmission admission,
       Outbox outbox,
       CallIntake calls,
-      Consumer<SagaRow> tellWaiters) {
+      Consumer<RunningSaga> tellWaiters) {
     this.context = context;
     this.store = store;
     this.planner = planner;
@@ -75,7 +75,8 @@ final class SagaMachine {
     family = new Family(context, outbox, journal, new ChildWindow());
   }
 
-  void start(SagaRow saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
+  void start(
+      RunningSaga saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
     store.begin(saga, origin);
     if (parsedInput != null) {
       Planner.keepInput(saga, parsedInput, origin.input().length);
@@ -86,7 +87,7 @@ final class SagaMachine {
   }
 
   /** A branch's work has been applied. {@code detail} is what must be kept of it, if anything. */
-  void applied(SagaRow saga, int index, SagaStore.@Nullable Detail detail) {
+  void applied(RunningSaga saga, int index, SagaStore.@Nullable Detail detail) {
     Branch branch = saga.branches.get(index);
     if (branch.state != Branch.State.PENDING && branch.state != Branch.State.IN_DOUBT) {
       return; // Its undo is already on the way.
@@ -109,7 +110,7 @@ final class SagaMachine {
   }
 
   /** A branch's handler or service has refused it, which is final for its key. */
-  void refused(SagaRow saga, int index, String reason) {
+  void refused(RunningSaga saga, int index, String reason) {
     Branch branch = saga.branches.get(index);
     if (branch.state == Branch.State.PENDING) {
       catchUp(saga);
@@ -130,7 +131,7 @@ final class SagaMachine {
   }
 
   /** Follows each refusal with its step's next try, or with the rest before that. */
-  private void tryNext(SagaRow saga) {
+  private void tryNext(RunningSaga saga) {
     store.redate(
         saga); // A try begins a new phase, which would hide the date of any wait beside it.
     SagaModel model = planner.planOf(saga);
@@ -157,7 +158,7 @@ final class SagaMachine {
   }
 
   /** A branch has had no effect, and no other try may take its place. */
-  void notApplied(SagaRow saga, int index, String reason) {
+  void notApplied(RunningSaga saga, int index, String reason) {
     Branch branch = saga.branches.get(index);
     if (branch.state != Branch.State.PENDING && branch.state != Branch.State.IN_DOUBT) {
       return;
@@ -173,7 +174,7 @@ final class SagaMachine {
   }
 
   /** A step has come back unhandled, because it needs another build. */
-  void deferred(SagaRow saga, int index, SagaStore.Detail step, String reason) {
+  void deferred(RunningSaga saga, int index, SagaStore.Detail step, String reason) {
     if (saga.branches.get(index).state == Branch.State.PENDING) {
       store.putDetail(saga, index, step);
       tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
@@ -188,7 +189,7 @@ final class SagaMachine {
    * A branch waits for a build that is being rolled out, which must undo no saga. So its time
    * limit, and the deadlines of the saga and its ancestors, begin anew at its next attempt.
    */
-  void awaitUpgrade(SagaRow saga, int index, long nextAttempt) {
+  void awaitUpgrade(RunningSaga saga, int index, long nextAttempt) {
     if (saga.status != SagaRow.Status.RUNNING) {
       return;
     }
@@ -201,7 +202,7 @@ final class SagaMachine {
     restartDeadlines(saga, nextAttempt);
   }
 
-  private void restartDeadlines(SagaRow saga, long nextAttempt) {
+  private void restartDeadlines(RunningSaga saga, long nextAttempt) {
     if (saga.status != SagaRow.Status.RUNNING) {
       return;
     }
@@ -211,7 +212,7 @@ final class SagaMachine {
   }
 
   /** A call that was tried is known not to have been made, so it can be dropped after all. */
-  void unsent(SagaRow saga, int index, long ticket) {
+  void unsent(RunningSaga saga, int index, long ticket) {
     Branch branch = saga.branches.get(index);
     branch.time = ticket;
     branch.state = Branch.State.PENDING;
@@ -219,7 +220,7 @@ final class SagaMachine {
   }
 
   /** A call has been listed for that reason, or is no longer listed if that is empty. */
-  void callStalled(SagaRow saga, int index, String reason) {
+  void callStalled(RunningSaga saga, int index, String reason) {
     saga.branches.get(index).stall = reason;
     if (FinalPages.canTurn(context.rows, saga)) {
       goForward(saga);
@@ -227,7 +228,7 @@ final class SagaMachine {
     save(saga);
   }
 
-  void undone(SagaRow saga, int index) {
+  void undone(RunningSaga saga, int index) {
     Branch branch = saga.branches.get(index);
     branch.settle(Branch.State.CLOSED);
     journal.branch(saga, index, Entry.Verdict.UNDONE, Bytes.EMPTY);
@@ -238,13 +239,13 @@ final class SagaMachine {
     proceed(saga);
   }
 
-  void undoFailed(SagaRow saga, int index, String reason) {
+  void undoFailed(RunningSaga saga, int index, String reason) {
     tryAgainLater(saga, index, Branch.State.TO_UNDO_AGAIN, "undo of ", reason);
     save(saga);
   }
 
   private void tryAgainLater(
-      SagaRow saga, int index, Branch.State state, String what, String reason) {
+      RunningSaga saga, int index, Branch.State state, String what, String reason) {
     Branch branch = saga.branches.get(index);
     if (branch.failures++ == 0) {
       journal.branch(
@@ -262,7 +263,7 @@ final class SagaMachine {
     branch.stall = what + planner.tryName(saga, branch) + " on " + branch.target + ": " + reason;
   }
 
-  void signal(SagaRow saga, SagaRow.Signal signal, byte[] value, String sender) {
+  void signal(RunningSaga saga, SagaRow.Signal signal, byte[] value, String sender) {
     store.putSignal(saga, signal, value);
     journal.signalled(saga, sender, signal.name(), value);
     for (Branch branch : saga.branches) {
@@ -274,18 +275,18 @@ final class SagaMachine {
     proceed(saga);
   }
 
-  void passOver(SagaRow saga, String signal, byte[] value, String sender, String why) {
+  void passOver(RunningSaga saga, String signal, byte[] value, String sender, String why) {
     journal.passedOver(saga, sender, signal, value, why);
     store.saveProgress(saga);
   }
 
-  void cancel(SagaRow saga, String sender) {
+  void cancel(RunningSaga saga, String sender) {
     decideToUndo(saga, "", sender.isEmpty() ? "it was cancelled" : "it was cancelled by " + sender);
     proceed(saga);
   }
 
   /** Goes on from what {@link FamilyInbox} has recorded of one of a branch's children. */
-  void childReported(SagaRow saga, int index) {
+  void childReported(RunningSaga saga, int index) {
     catchUp(saga);
     boolean doomed =
         saga.status == SagaRow.Status.COMPENSATING
@@ -296,14 +297,14 @@ final class SagaMachine {
     proceed(saga);
   }
 
-  void finishWithParent(SagaRow saga) {
+  void finishWithParent(RunningSaga saga) {
     if (saga.status == SagaRow.Status.PREPARED) {
       decideToFinish(saga);
     }
     proceed(saga);
   }
 
-  void undoWithParent(SagaRow saga) {
+  void undoWithParent(RunningSaga saga) {
     if (saga.status == SagaRow.Status.RUNNING || saga.status == SagaRow.Status.PREPARED) {
       turnBack(saga, "", "its parent was undone");
     }
@@ -311,7 +312,7 @@ final class SagaMachine {
   }
 
   /** Whether it is going forward, and its timer is due. That may be behind many others. */
-  boolean isDue(SagaRow saga) {
+  boolean isDue(RunningSaga saga) {
     return saga.wakeAt != 0
         && saga.wakeAt <= context.passed()
         && (saga.status == SagaRow.Status.RUNNING || saga.status == SagaRow.Status.FINISHING)
@@ -319,7 +320,7 @@ final class SagaMachine {
   }
 
   /** What fell due before an event counts before it. If this gives true, the saga must proceed. */
-  private boolean catchUp(SagaRow saga) {
+  private boolean catchUp(RunningSaga saga) {
     boolean due = saga.status == SagaRow.Status.RUNNING && isDue(saga);
     if (due) {
       expire(saga);
@@ -331,7 +332,7 @@ final class SagaMachine {
   }
 
   /** Ends the rests and waits that are due, which begins the deadline anew, before judging that. */
-  private void expire(SagaRow saga) {
+  private void expire(RunningSaga saga) {
     store.redate(saga);
     tries.endDueRests(saga);
     boolean awaitsOperator =
@@ -369,7 +370,7 @@ final class SagaMachine {
   }
 
   /** Goes on without a read. If that is in flight, its end finds that nobody waits for it. */
-  private void abandon(SagaRow saga, int index, Branch.State next, String why) {
+  private void abandon(RunningSaga saga, int index, Branch.State next, String why) {
     Branch read = saga.branches.get(index);
     calls.drop(read.target.type(), read.time, saga.keyOf(index));
     read.settle(next);
@@ -381,7 +382,7 @@ final class SagaMachine {
    * undoes a tree for time. A parent that a restore has left in doubt waits for a child that was
    * held up, whose call may be listed, until that child has had its time and is no longer held up.
    */
-  private void reachDeadline(SagaRow saga) {
+  private void reachDeadline(RunningSaga saga) {
     if (saga.parent == null) {
       decideToUndo(
           saga,
@@ -397,7 +398,7 @@ final class SagaMachine {
   }
 
   /** Acts on whatever is due, or on every retry if an operator has asked for that. */
-  void wake(SagaRow saga, boolean retryNow) {
+  void wake(RunningSaga saga, boolean retryNow) {
     expire(saga);
     int resentBytes = 0;
     for (int i = saga.branches.size() - 1; i >= 0; i--) {
@@ -420,7 +421,7 @@ final class SagaMachine {
     proceed(saga);
   }
 
-  private void stopWaiting(SagaRow saga, int index) {
+  private void stopWaiting(RunningSaga saga, int index) {
     if (saga.status != SagaRow.Status.COMPENSATING) {
       saga.endWait(saga.branches.get(index), context.now());
       journal.branch(
@@ -429,7 +430,7 @@ final class SagaMachine {
   }
 
   /** Gives the bytes of the message that it has sent. */
-  private int resend(SagaRow saga, int index) {
+  private int resend(RunningSaga saga, int index) {
     if (saga.status == SagaRow.Status.COMPENSATING) {
       return 0; // It is about to be fenced, as any step that has not been applied.
     }
@@ -454,7 +455,7 @@ final class SagaMachine {
     return step.body().length;
   }
 
-  String currentStep(SagaRow saga) {
+  String currentStep(RunningSaga saga) {
     return saga.branches.stream()
         .filter(
             branch -> branch.state != Branch.State.APPLIED && branch.state != Branch.State.CLOSED)
@@ -464,15 +465,15 @@ final class SagaMachine {
   }
 
   /** The one decision against finishing. It loses to any earlier decision. */
-  void decideToUndo(SagaRow saga, String step, String reason) {
+  void decideToUndo(RunningSaga saga, String step, String reason) {
     if (saga.status == SagaRow.Status.RUNNING) {
       turnBack(saga, step, reason);
       family.reportRefusal(saga);
     }
   }
 
-  private void turnBack(SagaRow saga, String step, String reason) {
-    saga.status = SagaRow.Status.COMPENSATING;
+  private void turnBack(RunningSaga saga, String step, String reason) {
+    saga.become(SagaRow.Status.COMPENSATING);
     store.putReason(saga, step, reason);
     saga.stall = "";
     saga.phaseAt = context.now();
@@ -480,14 +481,14 @@ final class SagaMachine {
     inDoubt.turnedBack(saga);
   }
 
-  private void decideToFinish(SagaRow saga) {
-    saga.status = SagaRow.Status.FINISHING;
+  private void decideToFinish(RunningSaga saga) {
+    saga.become(SagaRow.Status.FINISHING);
     journal.decidedToFinish(saga);
     freeKeys(saga, 0); // They will never be undone, so their objects may now be deleted.
     family.finishAll(saga);
   }
 
-  private void proceed(SagaRow saga) {
+  private void proceed(RunningSaga saga) {
     if (saga.status != SagaRow.Status.COMPENSATING) {
       goForward(saga);
     }
@@ -497,12 +498,12 @@ final class SagaMachine {
     save(saga);
   }
 
-  void save(SagaRow saga) {
+  void save(RunningSaga saga) {
     family.reportIfHeldUp(saga, saga.retryAt != 0 && !inDoubt.whyWaiting(saga).isEmpty());
     store.save(saga);
   }
 
-  private void goForward(SagaRow saga) {
+  private void goForward(RunningSaga saga) {
     SagaModel launched = null;
     while (!saga.ended() && (allApplied(saga) || FinalPages.canTurn(context.rows, saga))) {
       SagaModel model = planner.planOf(saga);
@@ -534,10 +535,12 @@ final class SagaMachine {
             continue; // The stall is that of a step beside the pages.
           }
         } else if (saga.stages == model.stages()) {
-          keepResult(saga, model);
+          SagaResult result = resultToKeep(saga, model);
           freeKeys(
               saga, saga.status == SagaRow.Status.FINISHING ? model.saga().firstFinalStage() : 0);
-          end(saga, SagaRow.Status.COMPLETED);
+          saga.stall = "";
+          saga.failures = 0;
+          end(saga, SagaRow.Status.COMPLETED, result);
         } else if (beginStage(saga, model)) {
           launched = model;
         } else {
@@ -560,18 +563,19 @@ final class SagaMachine {
    * A saga that has decided can't be undone for the size of its result, so it ends without it, and
    * its clients and its callback are told that.
    */
-  private void keepResult(SagaRow saga, SagaModel model) throws Failure {
+  private SagaResult resultToKeep(RunningSaga saga, SagaModel model) throws Failure {
     try {
-      saga.result = planner.result(saga, model);
+      return planner.result(saga, model);
     } catch (Failure failure) {
       if (failure.code() != ResultCode.TOO_LARGE || saga.status != SagaRow.Status.FINISHING) {
         throw failure;
       }
       store.putReason(saga, "", failure.reason());
+      return SagaResult.NONE;
     }
   }
 
-  private void turnPage(SagaRow saga, SagaModel model) {
+  private void turnPage(RunningSaga saga, SagaModel model) {
     int first = requireNonNull(saga.pages).first();
     for (int i = first; i < saga.branches.size(); i++) {
       if (saga.branches.get(i).isSettled()) {
@@ -589,7 +593,7 @@ final class SagaMachine {
   }
 
   /** Gives false if the stage needs more turns to be stored. */
-  private boolean beginStage(SagaRow saga, SagaModel model) throws Failure {
+  private boolean beginStage(RunningSaga saga, SagaModel model) throws Failure {
     WideStages.Draft draft = wide.resume(saga);
     if (draft == null) {
       List<Planner.Piece> pieces = planner.nextStage(saga, model);
@@ -609,7 +613,7 @@ final class SagaMachine {
     return true;
   }
 
-  private void planFailed(SagaRow saga, String step, Failure failure) {
+  private void planFailed(RunningSaga saga, String step, Failure failure) {
     if (failure.code() == ResultCode.REFUSED) {
       decideToUndo(saga, step, failure.reason());
     } else if (failure.needsAnotherBuild()) {
@@ -624,7 +628,7 @@ final class SagaMachine {
   }
 
   /** A saga on its own that has no final steps just ends. */
-  private static boolean mustDecide(SagaRow saga, SagaModel model) {
+  private static boolean mustDecide(RunningSaga saga, SagaModel model) {
     return saga.status == SagaRow.Status.RUNNING
         && (saga.stages == model.saga().firstFinalStage()
             || (saga.isInTree() && saga.stages == model.stages()));
@@ -633,7 +637,7 @@ final class SagaMachine {
   /**
    * Fails if the saga could not finish. Only a root decides, and a child leaves it to its parent.
    */
-  private void decideOrPrepare(SagaRow saga, SagaModel model) throws Failure {
+  private void decideOrPrepare(RunningSaga saga, SagaModel model) throws Failure {
     if (saga.stages == model.saga().firstFinalStage()) {
       String obstacle = planner.whyNotFinish(saga, model);
       if (obstacle != null) {
@@ -646,12 +650,12 @@ final class SagaMachine {
       decideToFinish(saga);
     } else {
       byte[] result = planner.resultFor(saga.parent, saga, model);
-      saga.status = SagaRow.Status.PREPARED;
+      saga.become(SagaRow.Status.PREPARED);
       family.report(saga, Envelope.ChildReport.News.PREPARED, result);
     }
   }
 
-  private void stall(SagaRow saga, String reason) {
+  private void stall(RunningSaga saga, String reason) {
     saga.stall = reason;
     saga.retryAt = context.time.retryTime(++saga.failures);
   }
@@ -660,7 +664,7 @@ final class SagaMachine {
    * When the saga last waited for its tree or for something outside the cluster, or else when it
    * started. A call that is queued long after that has been delayed by a fault, and is paced.
    */
-  private long readySince(SagaRow saga) {
+  private long readySince(RunningSaga saga) {
     if ((!saga.branches.isEmpty() && saga.branches.getLast().kind != Branch.Kind.OBJECT)
         || saga.hasPagesLeft()
         || (saga.isInTree() && saga.status == SagaRow.Status.FINISHING)) {
@@ -674,7 +678,8 @@ final class SagaMachine {
     return saga.startedAt;
   }
 
-  private void launch(SagaRow saga, SagaModel model, List<Planner.Piece> pieces, int tryNumber) {
+  private void launch(
+      RunningSaga saga, SagaModel model, List<Planner.Piece> pieces, int tryNumber) {
     long since = tryNumber > 0 ? context.now() : readySince(saga);
 
     saga.phaseAt = context.now();
@@ -696,7 +701,7 @@ final class SagaMachine {
   }
 
   /** A key that is to be used again must be freed on its steps' lane, and not the callback's. */
-  private void freeForReuse(SagaRow saga, int index) {
+  private void freeForReuse(RunningSaga saga, int index) {
     Branch branch = saga.branches.get(index);
     if (branch.kind == Branch.Kind.OBJECT) {
       send(saga, new Envelope.FreeKey(branch.target.hash(), saga.keyOf(index)));
@@ -704,7 +709,7 @@ final class SagaMachine {
   }
 
   private void launchInPlace(
-      SagaRow saga, SagaModel model, int index, Planner.Piece piece, int tryNumber) {
+      RunningSaga saga, SagaModel model, int index, Planner.Piece piece, int tryNumber) {
     store.replaceBranch(saga, index, piece.branch());
     timeWait(model, piece.branch());
     saga.phaseAt = context.now();
@@ -712,7 +717,12 @@ final class SagaMachine {
   }
 
   private void launch(
-      SagaRow saga, SagaModel model, int index, Planner.Piece piece, int tryNumber, long since) {
+      RunningSaga saga,
+      SagaModel model,
+      int index,
+      Planner.Piece piece,
+      int tryNumber,
+      long since) {
     boolean finishing = saga.status == SagaRow.Status.FINISHING;
     Branch branch = piece.branch();
     branch.attempt = Try.of(model.step(branch.step).options(), tryNumber, saga.phaseAt);
@@ -779,7 +789,7 @@ final class SagaMachine {
   }
 
   /** It goes by the kind of step, since the number of its calls may differ after a restore. */
-  private CallKey keyOf(SagaRow saga, SagaModel model, Planner.Piece call) {
+  private CallKey keyOf(RunningSaga saga, SagaModel model, Planner.Piece call) {
     Plan.Entry<Object> step = model.step(call.branch().step);
     String name = call.callName();
     boolean only = step.kind() != Plan.Kind.EACH;
@@ -804,7 +814,7 @@ final class SagaMachine {
    * step still on its way is fenced before an earlier one is undone. Only a step that follows a
    * signal is waited for instead, since its undo may have to give a payment back.
    */
-  private void goBack(SagaRow saga) {
+  private void goBack(RunningSaga saga) {
     int openStage = -1;
     int awaitedStage = unusedSignals.beforeUndos(saga);
     Set<Address> awaited = awaitedStage < 0 ? Set.of() : new HashSet<>();
@@ -837,11 +847,11 @@ final class SagaMachine {
     }
     if (openStage < 0) {
       freeKeys(saga, 0);
-      end(saga, SagaRow.Status.COMPENSATED);
+      end(saga, SagaRow.Status.COMPENSATED, SagaResult.NONE);
     }
   }
 
-  private void beginUndo(SagaRow saga, int index) {
+  private void beginUndo(RunningSaga saga, int index) {
     Branch branch = saga.branches.get(index);
     String service = branch.target.type();
     if (branch.kind == Branch.Kind.OBJECT) {
@@ -877,18 +887,18 @@ final class SagaMachine {
     }
   }
 
-  private void send(SagaRow saga, Envelope message) {
+  private void send(RunningSaga saga, Envelope message) {
     outbox.post(message, saga.lane(), false);
   }
 
-  private void sendUndo(SagaRow saga, int index) {
+  private void sendUndo(RunningSaga saga, int index) {
     Branch branch = saga.branches.get(index);
     branch.state = Branch.State.UNDOING;
     outbox.post(new Envelope.Undo(saga.address, branch.target, saga.keyOf(index), saga.epoch));
   }
 
   /** Frees the keys of the steps that have been sent, from that stage on. */
-  private void freeKeys(SagaRow saga, int firstStage) {
+  private void freeKeys(RunningSaga saga, int firstStage) {
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.kind == Branch.Kind.OBJECT && branch.stage >= firstStage) {
@@ -900,35 +910,34 @@ final class SagaMachine {
     }
   }
 
-  private void end(SagaRow saga, SagaRow.Status status) {
+  private void end(RunningSaga saga, SagaRow.Status status, SagaResult result) {
     boolean completed = status == SagaRow.Status.COMPLETED;
-    saga.status = status;
-    saga.endedVersion = saga.terms.version();
-    journal.ended(saga);
+    saga.become(status);
+    journal.ended(saga, result);
     inDoubt.ended(saga);
     unusedSignals.ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
-      outbox.post(callbackOf(saga, replyTo));
+      outbox.post(callbackOf(saga, result, replyTo));
     }
     deferred.sendAgain(saga);
     family.ended(saga);
-    store.retire(saga);
+    store.retire(saga, result);
     context.count(completed ? Counters.Count.SAGAS_COMPLETED : Counters.Count.SAGAS_COMPENSATED);
     context.span(saga.trace, saga.address.type(), saga.address, status.label, saga.startedAt);
     tellWaiters.accept(saga);
   }
 
-  private static Envelope.Event callbackOf(SagaRow saga, ReplyTo replyTo) {
+  private static Envelope.Event callbackOf(RunningSaga saga, SagaResult result, ReplyTo replyTo) {
     if (saga.status == SagaRow.Status.COMPENSATED) {
       return replyTo.refused(saga.address, saga.reason);
     }
-    return saga.lacksResult()
-        ? replyTo.withoutResult(saga.address, saga.reason)
-        : replyTo.done(saga.address, saga.result.length > 0 ? saga.result : Stored.ofNull());
+    return saga.reason.isEmpty()
+        ? replyTo.done(saga.address, result.isEmpty() ? Stored.ofNull() : result.stored())
+        : replyTo.withoutResult(saga.address, saga.reason);
   }
 
-  private static boolean allApplied(SagaRow saga) {
+  private static boolean allApplied(RunningSaga saga) {
     return saga.allAppliedFrom(0);
   }
 }

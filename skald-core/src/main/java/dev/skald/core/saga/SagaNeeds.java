@@ -1,7 +1,5 @@
 package dev.skald.core.saga;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.object.StoredWork;
 import dev.skald.core.state.Resident;
@@ -21,11 +19,11 @@ public final class SagaNeeds {
 
   /** The same for one spilled saga. */
   public static void ofSpilled(Rows rows, Address address, Consumer<String> needed) {
-    of(rows, requireNonNull(SagaStore.stored(rows, address), "a running saga has no row"), needed);
+    of(rows, SagaStore.spilled(rows, address), needed);
   }
 
   /** Names the code that a running saga needs. An object's key tells of a step that it may undo. */
-  static void of(Rows rows, SagaRow saga, Consumer<String> needed) {
+  static void of(Rows rows, RunningSaga saga, Consumer<String> needed) {
     if (saga.status != SagaRow.Status.COMPENSATING) {
       needed.accept(Parts.plan(saga.address.type(), saga.terms.version(), saga.terms.shape()));
     }
@@ -58,13 +56,13 @@ public final class SagaNeeds {
   }
 
   private static void ofBranch(
-      SagaRow saga, Branch branch, SagaStore.Detail detail, Consumer<String> needed) {
+      RunningSaga saga, Branch branch, SagaStore.Detail detail, Consumer<String> needed) {
     String part = branch.part(detail.name());
     needed.accept(needs(saga, branch, detail) ? part : Parts.noResult(part));
   }
 
   /** Whether it may send the branch's work again or undo it, or its plan may read the result. */
-  static boolean needs(SagaRow saga, Branch branch, SagaStore.Detail detail) {
+  static boolean needs(RunningSaga saga, Branch branch, SagaStore.Detail detail) {
     boolean finished =
         saga.status == SagaRow.Status.FINISHING && branch.state == Branch.State.APPLIED;
     return !finished || detail.result().length > 0;

@@ -21,13 +21,16 @@ record SagaRepeats(SagaStore store, Journal journal) {
 
   /** Null once the saga has ended, and neither it nor its journal has the input. */
   byte @Nullable [] inputOf(SagaRow saga) throws Failure {
-    if (saga.keptInput != null) {
-      return saga.keptInput.stored();
-    }
-    return saga.ended()
-        ? inJournal(
-            saga, "", entry -> entry.outcome() == Entry.Verdict.STARTED && entry.key().isEmpty())
-        : store.origin(saga).input();
+    return switch (saga) {
+      case RunningSaga running -> store.origin(running).input();
+      case EndedSaga ended ->
+          ended.keptInput != null
+              ? ended.keptInput.stored()
+              : inJournal(
+                  saga,
+                  "",
+                  entry -> entry.outcome() == Entry.Verdict.STARTED && entry.key().isEmpty());
+    };
   }
 
   /** {@code canAskAgain} says whether the sender may be told to, while a long search goes on. */
@@ -45,9 +48,9 @@ record SagaRepeats(SagaStore store, Journal journal) {
             .map(plan -> plan.signalCodec(plan.signalStep(taken.name())))
             .toList(),
         () ->
-            saga.ended()
-                ? signalInJournal(saga, taken.name(), canAskAgain)
-                : store.signal(saga, taken.step()));
+            saga instanceof RunningSaga running
+                ? store.signal(running, taken.step())
+                : signalInJournal(saga, taken.name(), canAskAgain));
   }
 
   private byte @Nullable [] signalInJournal(SagaRow saga, String name, boolean canAskAgain)

@@ -6,11 +6,11 @@ import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.identity.CallKey;
+import dev.skald.core.identity.OldKeys;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.journal.Redactor;
-import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
@@ -83,7 +83,7 @@ final class SagaStore {
     }
 
     /** The same, for one that an earlier format may have written. */
-    static Detail read(Input in, SagaRow saga, int branch) {
+    static Detail read(Input in, RunningSaga saga, int branch) {
       Detail detail = read(in);
       if (detail.callKey != null || saga.branches.get(branch).kind != Branch.Kind.CALL) {
         return detail;
@@ -116,18 +116,19 @@ final class SagaStore {
 
   private final ResidentSagas resident;
   private final IdleSagas idle;
-  private final Consumer<SagaRow> spilling;
+  private final Consumer<RunningSaga> spilling;
   final RunningSagas running;
   final SagaWarmer warmer;
   final SpentPages spentPages;
 
   /** Hears of a running saga's changes, and of its end. It is null unless sagas are indexed. */
-  @Nullable Consumer<SagaRow> indexer;
+  @Nullable Consumer<RunningSaga> indexer;
 
   /** Whether some index reads sagas' steps, which each branch's reply may change. */
   boolean indexesSteps;
 
-  SagaStore(TurnContext context, Journal journal, Redactor redactor, Consumer<SagaRow> spilling) {
+  SagaStore(
+      TurnContext context, Journal journal, Redactor redactor, Consumer<RunningSaga> spilling) {
     this.spilling = spilling;
     this.context = context;
     this.journal = journal;
@@ -149,25 +150,46 @@ final class SagaStore {
       return saga;
     }
     saga = stored(rows, address);
-    return saga == null || context.hasExpired(saga.expiresAt) ? null : saga;
+    return saga == null || context.hasExpired(saga.expiresAt()) ? null : saga;
+  }
+
+  /** Null if the saga has ended, or was never started. */
+  @Nullable RunningSaga loadRunning(Address address) {
+    return load(address) instanceof RunningSaga saga ? saga : null;
   }
 
   /** The saga that sent a step or a call, unless it has ended. */
-  @Nullable SagaRow sender(Address address, StepKey key) {
-    SagaRow saga = resident.get(address, key.nonce());
-    saga = saga != null ? saga : stored(rows, address);
-    return saga == null || saga.ended() || saga.nonce != key.nonce() ? null : saga;
+  @Nullable RunningSaga sender(Address address, StepKey key) {
+    RunningSaga saga = resident.get(address, key.nonce());
+    if (saga != null) {
+      return saga;
+    }
+    return stored(rows, address) instanceof RunningSaga spilled && spilled.nonce == key.nonce()
+        ? spilled
+        : null;
   }
 
   /** Its row, even if that has expired. */
   static @Nullable SagaRow stored(Rows rows, Address address) {
     Key key = Key.of(Table.SAGA.key(address));
-    return rows.get(key, in -> new SagaRow(address).restore(in));
+    return rows.get(key, in -> SagaRow.read(address, in));
+  }
+
+  /** The row of a saga that is known to have spilled, and not to have ended. */
+  static RunningSaga spilled(Rows rows, Address address) {
+    return requireRunning(stored(rows, address));
+  }
+
+  static RunningSaga requireRunning(@Nullable SagaRow saga) {
+    if (saga instanceof RunningSaga running) {
+      return running;
+    }
+    throw new IllegalStateException("a running saga has no row");
   }
 
   /** A new saga, which is not stored until {@link #begin}. */
-  SagaRow draft(Address address, SagaModel.Terms terms, int epoch) {
-    SagaRow saga = new SagaRow(address);
+  RunningSaga draft(Address address, SagaModel.Terms terms, int epoch) {
+    RunningSaga saga = new RunningSaga(address);
     saga.nonce = context.loop.random().nextLong();
     saga.terms = terms;
     saga.epoch = epoch;
@@ -175,7 +197,7 @@ final class SagaStore {
     return saga;
   }
 
-  void begin(SagaRow saga, Origin origin) {
+  void begin(RunningSaga saga, Origin origin) {
     saga.hasCallback = origin.replyTo() != null;
     saga.origin = origin;
     resident.add(saga);
@@ -188,7 +210,7 @@ final class SagaStore {
     return callback.object().size() + callback.handler().length() + callback.body().length;
   }
 
-  void addBranch(SagaRow saga, Branch branch) {
+  void addBranch(RunningSaga saga, Branch branch) {
     saga.branches.add(branch);
     if (saga.isResident()) {
       resident.grew(saga, BRANCH_BYTES + branch.target.size());
@@ -196,14 +218,14 @@ final class SagaStore {
   }
 
   /** Gives the place of a closed branch to another, in a saga that has spilled. */
-  void replaceBranch(SagaRow saga, int index, Branch branch) {
+  void replaceBranch(RunningSaga saga, int index, Branch branch) {
     if (saga.branches.set(index, branch).hasDetail) {
       rows.delete(detailKey(saga, false, index));
     }
   }
 
   /** Notes why it is to be undone. */
-  void putReason(SagaRow saga, String step, String reason) {
+  void putReason(RunningSaga saga, String step, String reason) {
     saga.failedStep = step;
     saga.reason = reason;
     if (saga.isResident()) {
@@ -212,7 +234,7 @@ final class SagaStore {
   }
 
   /** Lengthens the waits that it may have begun at a date which the shard does not trust. */
-  void redate(SagaRow saga) {
+  void redate(RunningSaga saga) {
     if (saga.status != SagaRow.Status.COMPENSATING
         && saga.redate(context::latestStart)
         && saga.isResident()) {
@@ -221,7 +243,7 @@ final class SagaStore {
   }
 
   /** Moves a resident saga to rows. */
-  private void spill(SagaRow saga) {
+  private void spill(RunningSaga saga) {
     spilling.accept(saga);
     context.counters.add(Counters.Count.SAGAS_SPILLED, 1);
     resident.drop(saga);
@@ -240,17 +262,20 @@ final class SagaStore {
     saveAsRows(saga);
   }
 
-  Origin origin(SagaRow saga) {
+  Origin origin(RunningSaga saga) {
     return origin(rows, saga);
   }
 
-  static Origin origin(Rows rows, SagaRow saga) {
+  static Origin origin(Rows rows, RunningSaga saga) {
     return saga.origin != null ? saga.origin : rows.require(originKey(saga), Origin::read);
   }
 
   /** Saves its progress, and brings its timer and its listing as stalled up to date. */
-  void save(SagaRow saga) {
-    if (indexer != null && !saga.ended()) {
+  void save(RunningSaga saga) {
+    if (saga.ended()) {
+      return; // Its outcome was stored as it ended.
+    }
+    if (indexer != null) {
       indexer.accept(saga);
     }
     if (!saga.isResident()) {
@@ -268,8 +293,13 @@ final class SagaStore {
     }
   }
 
-  private void saveAsRows(SagaRow saga) {
-    long wake = saga.nextWake();
+  private void saveAsRows(RunningSaga saga) {
+    setTimer(saga, saga.nextWake());
+    setListing(saga, saga.stalled(false)); // A stalled call is listed by itself, with its key.
+    rows.put(saga.key(), saga);
+  }
+
+  private void setTimer(RunningSaga saga, long wake) {
     if (wake != saga.wakeAt) {
       if (saga.wakeAt != 0) {
         Key timer = timerKey(saga);
@@ -281,8 +311,9 @@ final class SagaStore {
         addTimer(saga);
       }
     }
-    // A stalled call is listed by itself, with its key.
-    String stalled = saga.ended() ? "" : saga.stalled(false);
+  }
+
+  private void setListing(RunningSaga saga, String stalled) {
     if (!stalled.isEmpty()) {
       int failures =
           saga.branches.stream()
@@ -294,10 +325,9 @@ final class SagaStore {
       context.stalledWork.clear(saga.address, StalledWork.Kind.SAGA, "");
     }
     saga.listed = !stalled.isEmpty();
-    rows.put(saga.key(), saga);
   }
 
-  private void addTimer(SagaRow saga) {
+  private void addTimer(RunningSaga saga) {
     Key timer = timerKey(saga);
     timers.add(timer, Row.Raw.EMPTY);
     if (saga.wakeAt == Math.min(saga.deadline(), saga.limitAt())
@@ -308,7 +338,7 @@ final class SagaStore {
   }
 
   /** As {@link #saveProgress}, when one of a stage's branches has been applied. */
-  void branchApplied(SagaRow saga) {
+  void branchApplied(RunningSaga saga) {
     if (indexesSteps && indexer != null) {
       indexer.accept(saga);
     }
@@ -316,7 +346,7 @@ final class SagaStore {
   }
 
   /** As {@link #save}, when nothing but its journal or the state of a sound branch has changed. */
-  void saveProgress(SagaRow saga) {
+  void saveProgress(RunningSaga saga) {
     if (!saga.isResident()) {
       rows.put(saga.key(), saga);
     } else if (saga.residentBytes > LARGEST_RESIDENT
@@ -331,8 +361,18 @@ final class SagaStore {
     }
   }
 
-  /** Removes all that only a running saga needs. */
-  void retire(SagaRow saga) {
+  /** Saves a change to a saga's signals or its journal, whether or not it has ended. */
+  void saveEither(SagaRow saga) {
+    if (saga instanceof RunningSaga running) {
+      saveProgress(running);
+    } else {
+      rows.put(saga.key(), saga);
+    }
+  }
+
+  /** Replaces a saga with its outcome, and removes all that only a running one needs. */
+  void retire(RunningSaga saga, SagaResult result) {
+    EndedSaga ended = saga.retire(result, context.now(), context.expiry());
     if (indexer != null) {
       indexer.accept(saga);
     }
@@ -345,11 +385,13 @@ final class SagaStore {
     for (int i = 0; i < saga.signals.size(); i++) {
       rows.delete(detailKey(saga, true, saga.signals.get(i).step()));
     }
-    saga.expiresAt = context.expiry();
-    saga.phaseAt = Math.max(saga.startedAt, context.now()); // Clocks can step back.
+    setTimer(saga, 0);
+    setListing(saga, "");
+    ended.flags = saga.flags();
+    rows.put(ended.key(), ended);
   }
 
-  private void deleteParts(SagaRow saga) {
+  private void deleteParts(RunningSaga saga) {
     Key input = originKey(saga);
     rows.delete(input);
     running.changed(saga.address, input, -1);
@@ -361,7 +403,7 @@ final class SagaStore {
     }
   }
 
-  void putDetail(SagaRow saga, int index, Detail detail) {
+  void putDetail(RunningSaga saga, int index, Detail detail) {
     Branch branch = saga.branches.get(index);
     branch.detail = detail;
     if (saga.isResident()) {
@@ -377,30 +419,30 @@ final class SagaStore {
     branch.hasDetail = true;
   }
 
-  private static void keepOnlyDetailOf(SagaRow saga, Branch branch) {
+  private static void keepOnlyDetailOf(RunningSaga saga, Branch branch) {
     if (saga.lastDetailed != null && saga.lastDetailed != branch) {
       saga.lastDetailed.detail = null;
     }
     saga.lastDetailed = branch;
   }
 
-  Detail detail(SagaRow saga, int branch) {
+  Detail detail(RunningSaga saga, int branch) {
     return detail(rows, saga, branch);
   }
 
-  static Detail detail(Rows rows, SagaRow saga, int branch) {
+  static Detail detail(Rows rows, RunningSaga saga, int branch) {
     Detail kept = saga.branches.get(branch).detail;
     return kept != null
         ? kept
         : rows.require(detailKey(saga, false, branch), in -> Detail.read(in, saga, branch));
   }
 
-  void putSignal(SagaRow saga, SagaRow.Signal signal, byte[] value) {
+  void putSignal(RunningSaga saga, SagaRow.Signal signal, byte[] value) {
     saga.signals = Stream.concat(saga.signals.stream(), Stream.of(signal)).toList();
     rows.insert(detailKey(saga, true, signal.step()), new Row.Raw(value));
   }
 
-  byte[] signal(SagaRow saga, int step) {
+  byte[] signal(RunningSaga saga, int step) {
     return rows.require(detailKey(saga, true, step), Row.Raw::read).bytes();
   }
 
@@ -418,7 +460,7 @@ final class SagaStore {
     return resident.get(address) != null;
   }
 
-  void forEachResident(Consumer<SagaRow> visitor) {
+  void forEachResident(Consumer<RunningSaga> visitor) {
     resident.forEach(visitor);
   }
 
@@ -461,21 +503,21 @@ final class SagaStore {
     return Math.min(Math.min(idle.nextDue(), timers.nextDue()), spentPages.nextDue());
   }
 
-  private Key timerKey(SagaRow saga) {
+  private Key timerKey(RunningSaga saga) {
     return Key.of(saga.address.writeTo(timers.key(saga.wakeAt)));
   }
 
-  private static Key originKey(SagaRow saga) {
+  private static Key originKey(RunningSaga saga) {
     return Key.of(Table.SAGA_INPUT.key(saga.address));
   }
 
-  private static Key detailKey(SagaRow saga, boolean signal, int index) {
+  private static Key detailKey(RunningSaga saga, boolean signal, int index) {
     Key paged = signal ? null : FinalPages.detailKey(saga, index);
     return paged != null ? paged : Key.of(partKey(saga, signal ? 1 : 0).varint(index));
   }
 
   /** Starts the key of one of a running saga's rows. Details are of kind 0, and signals of 1. */
-  static Output partKey(SagaRow saga, int kind) {
+  static Output partKey(RunningSaga saga, int kind) {
     return Table.SAGA_DETAIL.key().i32(saga.address.hash()).i64(saga.nonce).u8(kind);
   }
 }

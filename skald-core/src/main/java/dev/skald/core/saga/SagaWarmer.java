@@ -33,14 +33,14 @@ final class SagaWarmer {
   void warm() {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      SagaRow saga = resident.firstInBucket(hashes[i]);
+      RunningSaga saga = resident.firstInBucket(hashes[i]);
       if (saga != null) {
         sum += saga.nonce + saga.number + saga.branches.size() + saga.journal.offset();
         sum += saga.address.size();
       }
     }
     for (int i = 0; i < count; i++) {
-      SagaRow saga = resident.firstInBucket(hashes[i]);
+      RunningSaga saga = resident.firstInBucket(hashes[i]);
       while (saga != null && saga.address.hash() != hashes[i]) {
         saga = saga.nextInBucket;
       }
@@ -50,7 +50,7 @@ final class SagaWarmer {
     count = 0;
   }
 
-  private static long readParts(SagaRow saga) {
+  private static long readParts(RunningSaga saga) {
     long sum =
         (saga.waiter == null ? 0 : saga.waiter.until()) + (saga.input instanceof Record ? 1 : 0);
     for (int at = 0; at < Math.min(MOST_BRANCHES, saga.branches.size()); at++) {

@@ -58,7 +58,7 @@ final class SagasInDoubt {
   }
 
   /** Call it before a saga's first step. A child's plan is its parent's choice. */
-  void begin(SagaRow saga, SagaModel plan) throws Failure {
+  void begin(RunningSaga saga, SagaModel plan) throws Failure {
     torn.requireNamed();
     if (!applies(saga)
         || !context.restores.keepsNames(saga.epoch)
@@ -70,12 +70,12 @@ final class SagasInDoubt {
     saga.recordedStatus = null; // Only a whole record has the epoch.
   }
 
-  private boolean applies(SagaRow saga) {
+  private boolean applies(RunningSaga saga) {
     return context.restores.doubts(saga.epoch) && !context.catalog.services().isEmpty();
   }
 
   /** Call it when a branch has been applied. */
-  void applied(SagaRow saga, Branch branch) {
+  void applied(RunningSaga saga, Branch branch) {
     if (!hasLaterTries(branch) || saga.status == SagaRow.Status.COMPENSATING || !applies(saga)) {
       return;
     }
@@ -109,7 +109,7 @@ final class SagasInDoubt {
    * Call it before a saga goes on to its next stage. Only a root decides, so it waits for its whole
    * tree. A signal counts too, since it may have brought a payment that an undo gave back.
    */
-  void holdAnyDecision(SagaRow saga, SagaModel plan) {
+  void holdAnyDecision(RunningSaga saga, SagaModel plan) {
     if (context.restores.holdsDecision(saga.epoch, saga.startedAt)
         && !context.catalog.services().isEmpty()
         && saga.parent == null
@@ -129,7 +129,7 @@ final class SagasInDoubt {
   }
 
   /** Wakes a saga that had waited, once an operator has dismissed its entry with that id. */
-  void afterDismissal(SagaRow saga, String id, Runnable wake) {
+  void afterDismissal(RunningSaga saga, String id, Runnable wake) {
     allowed = id.equals(Reconciliation.DECISION.id()) ? saga.address : null;
     try {
       wake.run();
@@ -139,25 +139,25 @@ final class SagasInDoubt {
   }
 
   /** Call it when a saga decides to undo itself. */
-  void turnedBack(SagaRow saga) {
+  void turnedBack(RunningSaga saga) {
     if (predatesLoss(saga)) {
       Reconciliation.DECISION.clear(context.stalledWork, saga.address);
     }
   }
 
-  private StalledWork.@Nullable Item decisionOf(SagaRow saga) {
+  private StalledWork.@Nullable Item decisionOf(RunningSaga saga) {
     return predatesLoss(saga)
         ? Reconciliation.DECISION.find(context.stalledWork, saga.address)
         : null;
   }
 
   /** This stays true once the loss is forgotten, when the saga may still be listed. */
-  private boolean predatesLoss(SagaRow saga) {
+  private boolean predatesLoss(RunningSaga saga) {
     return saga.epoch < context.restores.latest();
   }
 
   /** Whether a saga waits for an operator, or for a client's repeat, and so must not time out. */
-  boolean stopsTime(SagaRow saga) {
+  boolean stopsTime(RunningSaga saga) {
     Restores restores = context.restores;
     if (!restores.doubts(saga.epoch)) {
       return predatesLoss(saga)
@@ -169,7 +169,7 @@ final class SagasInDoubt {
   }
 
   /** Call it when an operator has resolved one of a saga's calls. */
-  void resolved(SagaRow saga) {
+  void resolved(RunningSaga saga) {
     if (saga.status == SagaRow.Status.RUNNING && stopsTime(saga)) {
       giveTimeToCatchUp(saga, context.now());
       store.save(saga);
@@ -177,12 +177,12 @@ final class SagasInDoubt {
   }
 
   /** A wait may end just before the time to which the saga's deadline was last put off. */
-  static void giveTimeToCatchUp(SagaRow saga, long now) {
+  static void giveTimeToCatchUp(RunningSaga saga, long now) {
     saga.postponeTo(now + Restores.GRACE_MILLIS);
   }
 
   /** Why a saga may go no further until an operator says so, or empty. */
-  String whyWaiting(SagaRow saga) {
+  String whyWaiting(RunningSaga saga) {
     if (!context.restores.ever() || saga.status == SagaRow.Status.COMPENSATING) {
       return "";
     } else if (saga.stages == 0) {
@@ -201,7 +201,7 @@ final class SagasInDoubt {
   }
 
   /** Call it when a saga has ended, while it still has its input and its branches. */
-  void ended(SagaRow saga) {
+  void ended(RunningSaga saga) {
     if (!context.restores.ever()) {
       return;
     }
@@ -225,7 +225,9 @@ final class SagasInDoubt {
     byte[] calls =
         end != null
             ? end.work()
-            : !saga.ended() && applies(saga) ? callsOf(saga).toJson() : Bytes.EMPTY;
+            : saga instanceof RunningSaga running && applies(running)
+                ? callsOf(running).toJson()
+                : Bytes.EMPTY;
     if (calls.length > 0) {
       String reason = what + " came too late, but may have been taken before the restore" + COMPARE;
       Reconciliation.LATE_REPEAT.list(context.stalledWork, saga.address, reason, calls);
@@ -233,13 +235,11 @@ final class SagasInDoubt {
   }
 
   /** As JSON, the calls of every plan, if the saga's own may have had other keys. Or no bytes. */
-  byte[] otherKeys(SagaRow saga) {
-    return saga.ended() || context.restores.keepsNames(saga.epoch)
-        ? Bytes.EMPTY
-        : callsOf(saga).toJson();
+  byte[] otherKeys(RunningSaga saga) {
+    return context.restores.keepsNames(saga.epoch) ? Bytes.EMPTY : callsOf(saga).toJson();
   }
 
-  private PossibleCalls madeBy(SagaRow saga, boolean settled) {
+  private PossibleCalls madeBy(RunningSaga saga, boolean settled) {
     PossibleCalls calls = new PossibleCalls(context.names, saga.address, settled);
     for (int i = 0; i < saga.branches.size() && !calls.isFull(); i++) {
       Branch branch = saga.branches.get(i);
@@ -254,7 +254,7 @@ final class SagasInDoubt {
     return calls;
   }
 
-  private PossibleCalls callsOf(SagaRow saga) {
+  private PossibleCalls callsOf(RunningSaga saga) {
     PossibleCalls calls = madeBy(saga, saga.ended());
     SagaModel own = planner.planOf(saga);
     if (own == null) {
@@ -274,7 +274,7 @@ final class SagasInDoubt {
   }
 
   private void addMade(
-      SagaRow saga, Branch branch, SagaStore.@Nullable Detail detail, PossibleCalls calls) {
+      RunningSaga saga, Branch branch, SagaStore.@Nullable Detail detail, PossibleCalls calls) {
     if (detail != null
         && detail.callKey() != null
         && detail.callKey().status() != CallKey.Status.ONLY_READS) {

@@ -26,7 +26,7 @@ public final class SpentPages {
     queue = context.newQueue(Table.SPENT_PAGES.key());
   }
 
-  void add(SagaRow ended) {
+  void add(RunningSaga ended) {
     if (ended.pages != null) {
       queue.add(Key.of(ended.address.writeTo(queue.key(0)).i64(ended.nonce)), Row.Raw.EMPTY);
     }
@@ -43,7 +43,7 @@ public final class SpentPages {
   public void run() {
     for (Key entry; (entry = queue.firstDue(0)) != null && context.hasRoom(); ) {
       Input in = queue.rest(entry);
-      SagaRow saga = new SagaRow(Address.read(in));
+      RunningSaga saga = new RunningSaga(Address.read(in));
       saga.nonce = in.i64();
       Key from =
           cursor != null && cursor.entry.equals(entry)

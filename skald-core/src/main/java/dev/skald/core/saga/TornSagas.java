@@ -48,7 +48,7 @@ public final class TornSagas {
   }
 
   /** Why a saga that has taken no step must wait for an operator, or empty. */
-  String whyHeld(SagaRow saga) {
+  String whyHeld(RunningSaga saga) {
     StalledWork.Item item =
         context.lastLed.era() > 0 && context.restores.any()
             ? Reconciliation.LOST_SAGA.find(context.stalledWork, saga.address)
@@ -61,7 +61,7 @@ public final class TornSagas {
     List<Address> object = step.object().equals(step.saga()) ? List.of() : List.of(step.object());
     if (saga == null
         ? !context.names.isUsed(context.names.rowOf(step.saga()))
-        : !saga.ended() && saga.stages == 0) {
+        : saga instanceof RunningSaga running && running.stages == 0) {
       String reason =
           "it was lost with a node, but other shards have applied its steps or begun its children: reverse those that stand, and dismiss this to let a repeat of it begin";
       list(Reconciliation.LOST_SAGA, step.saga(), reason, object);
@@ -92,7 +92,7 @@ public final class TornSagas {
    * lost time, and so have undone those steps, or freed their keys.
    */
   public List<Address> stepsInDoubt(Address address, Loss loss) {
-    SagaRow saga = loss.holds(address.hash()) ? store.load(address) : null;
+    RunningSaga saga = loss.holds(address.hash()) ? store.loadRunning(address) : null;
     if (saga == null || !ranDuring(saga, loss)) {
       return List.of();
     }
@@ -106,8 +106,8 @@ public final class TornSagas {
    * Whether that saga has waited, ever since the loss, for a message that may have gone with it.
    */
   public boolean mayWaitInVain(Address address, Loss loss) {
-    SagaRow saga = store.load(address);
-    if (saga == null || saga.ended() || saga.phaseAt > loss.until()) {
+    RunningSaga saga = store.loadRunning(address);
+    if (saga == null || saga.phaseAt > loss.until()) {
       return false;
     }
     boolean wentBack = loss.holds(address.hash());

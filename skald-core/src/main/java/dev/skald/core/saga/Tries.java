@@ -32,7 +32,7 @@ record Tries(TurnContext context, Planner planner) {
   }
 
   /** The deadline begins anew now, so a late timer costs no saga its round. */
-  void endDueRests(SagaRow saga) {
+  void endDueRests(RunningSaga saga) {
     for (Branch branch : saga.branches) {
       if (branch.state == Branch.State.RESTING && branch.time <= context.passed()) {
         branch.settle(Branch.State.RESTED);
@@ -50,7 +50,7 @@ record Tries(TurnContext context, Planner planner) {
    *
    * @throws Failure with the refusal, if no later try is wanted
    */
-  @Nullable Next advance(SagaRow saga, SagaModel model, Branch branch) throws Failure {
+  @Nullable Next advance(RunningSaga saga, SagaModel model, Branch branch) throws Failure {
     Try refused = requireNonNull(branch.attempt);
     boolean rested = branch.state == Branch.State.RESTED;
     int number = rested ? refused.number() + 1 : choose(saga, model, branch, refused);
@@ -71,7 +71,7 @@ record Tries(TurnContext context, Planner planner) {
     refused.attempt = requireNonNull(refused.attempt).withRefusal("");
   }
 
-  private int choose(SagaRow saga, SagaModel model, Branch branch, Try refused) throws Failure {
+  private int choose(RunningSaga saga, SagaModel model, Branch branch, Try refused) throws Failure {
     List<StepOptions.Try<Object>> tries = model.step(branch.step).options().laterTries();
     String name =
         refused.number() == 0
@@ -89,7 +89,7 @@ record Tries(TurnContext context, Planner planner) {
   }
 
   /** Adds to a saga's status why it rests, and until when. */
-  static void describe(SagaRow saga, JsonObject status) {
+  static void describe(RunningSaga saga, JsonObject status) {
     for (Branch branch : saga.branches) {
       if (branch.state == Branch.State.RESTING) {
         status.text("refusal", requireNonNull(branch.attempt).refusal());

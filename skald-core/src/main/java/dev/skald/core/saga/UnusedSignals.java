@@ -68,13 +68,16 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
    */
   void acknowledge(SagaRow saga, Request.Signal request) throws Failure {
     Signal signal = requireNonNull(saga.signal(request.name()));
-    boolean early = !saga.ended() && waitOf(saga, signal) == null;
-    if (!request.mayBeEarly() && (early || (saga.ended() && signal.use() == Use.NONE))) {
+    boolean unused =
+        saga instanceof RunningSaga running
+            ? waitOf(running, signal) == null
+            : signal.use() == Use.NONE;
+    if (unused && !request.mayBeEarly()) {
       int step = signal.step();
       boolean mayYetWait =
-          early
+          saga instanceof RunningSaga running
               && saga.status != SagaRow.Status.COMPENSATING
-              && saga.branches.stream().noneMatch(branch -> branch.step > step);
+              && running.branches.stream().noneMatch(branch -> branch.step > step);
       throw mayYetWait
           ? notYetWaiting()
           : new Failure(ResultCode.CONFLICT, "the saga has left that signal unused");
@@ -82,18 +85,18 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
     if (request.isFromWebhook()) {
       signal = new Signal(signal.step(), signal.name(), signal.digest(), signal.use(), true);
       set(saga, signal, signal.use());
-      store.saveProgress(saga);
+      store.saveEither(saga);
     }
     Fallback fallback = request.fallback();
     if (fallback == null || signal.use() == Use.SETTLED) {
       return;
     }
     Kept kept = new Kept(fallback, request.planVersion(), request.body());
-    if (saga.ended()) {
-      passOn(saga, signal, kept);
-      store.saveProgress(saga);
+    if (saga instanceof RunningSaga running) {
+      context.rows.put(key(running, signal), kept);
     } else {
-      context.rows.put(key(saga, signal), kept);
+      passOn(saga, signal, kept);
+      store.saveEither(saga);
     }
   }
 
@@ -105,7 +108,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
    * Notes what a saga that is being undone has made of its signals, before any more undos begin.
    * Gives the stage whose steps on objects must not be overtaken by their undos, or -1.
    */
-  int beforeUndos(SagaRow saga) {
+  int beforeUndos(RunningSaga saga) {
     int awaitedStage = -1;
     for (Signal signal : saga.signals) {
       Branch first = firstWorkAfter(saga, signal);
@@ -127,7 +130,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
   }
 
   /** A build that lacks the saga's plan can't know, so the signal is listed. */
-  private boolean isRefunded(SagaRow saga, Signal signal) {
+  private boolean isRefunded(RunningSaga saga, Signal signal) {
     SagaModel plan = planner.planOf(saga);
     int step = plan == null ? -1 : plan.step(signal.step()).options().refundedBy().orElse(-1);
     List<Branch> pieces = saga.branches.stream().filter(branch -> branch.step == step).toList();
@@ -135,7 +138,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
   }
 
   /** Whether its work is applied, by it or by a later try. */
-  private static boolean isApplied(SagaRow saga, Branch branch) {
+  private static boolean isApplied(RunningSaga saga, Branch branch) {
     return (branch.attempt == null || branch.attempt.last())
         ? branch.state == Branch.State.APPLIED
         : saga.branches.stream()
@@ -143,7 +146,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
   }
 
   /** Whether the saga's undoing may run any of the application's code, in it or outside it. */
-  private static boolean mayCompensate(SagaRow saga, int awaitedStage) {
+  private static boolean mayCompensate(RunningSaga saga, int awaitedStage) {
     return saga.parent != null
         || saga.hasCallback
         || saga.branches.stream().anyMatch(branch -> mayRunUndo(branch, awaitedStage));
@@ -163,7 +166,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
   }
 
   /** Call it when a saga has ended, while it still has its branches. */
-  void ended(SagaRow saga) {
+  void ended(RunningSaga saga) {
     for (Signal signal : saga.signals) {
       Kept kept = context.rows.get(key(saga, signal), Kept::read);
       boolean awaited = waitOf(saga, signal) != null;
@@ -203,7 +206,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
   }
 
   /** Names the handlers of a running saga's fallbacks. None is sent once work has been applied. */
-  static void partsNeeded(Rows rows, SagaRow saga, Consumer<String> needed) {
+  static void partsNeeded(Rows rows, RunningSaga saga, Consumer<String> needed) {
     for (Signal signal : saga.signals) {
       Kept kept = rows.get(key(saga, signal), Kept::read);
       Address to = kept == null ? null : kept.fallback.object();
@@ -216,16 +219,16 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
     }
   }
 
-  private static boolean hasAppliedWorkAfter(SagaRow saga, Signal signal) {
+  private static boolean hasAppliedWorkAfter(RunningSaga saga, Signal signal) {
     Branch first = firstWorkAfter(saga, signal);
     return first != null && isApplied(saga, first);
   }
 
-  private static @Nullable Branch waitOf(SagaRow saga, Signal signal) {
+  private static @Nullable Branch waitOf(RunningSaga saga, Signal signal) {
     return saga.branches.stream().filter(b -> b.step == signal.step()).findFirst().orElse(null);
   }
 
-  private static @Nullable Branch firstWorkAfter(SagaRow saga, Signal signal) {
+  private static @Nullable Branch firstWorkAfter(RunningSaga saga, Signal signal) {
     Branch wait = waitOf(saga, signal);
     return saga.branches.stream()
         .filter(branch -> wait != null && branch.stage > wait.stage && !branch.isWait())
@@ -239,7 +242,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
     saga.signals = saga.signals.stream().map(s -> s.step() == signal.step() ? changed : s).toList();
   }
 
-  private static Key key(SagaRow saga, Signal signal) {
+  private static Key key(RunningSaga saga, Signal signal) {
     return Key.of(SagaStore.partKey(saga, KIND).varint(signal.step()));
   }
 }

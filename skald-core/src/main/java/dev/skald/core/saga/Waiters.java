@@ -51,7 +51,11 @@ final class Waiters {
   }
 
   void add(
-      SagaRow saga, int waitMillis, ResultCode ifRunning, long group, Consumer<Response> answer) {
+      RunningSaga saga,
+      int waitMillis,
+      ResultCode ifRunning,
+      long group,
+      Consumer<Response> answer) {
     long until = context.loop.millis() + waitMillis;
     earliestEnd = Math.min(earliestEnd, until);
     Waiter waiter = new Waiter(until, ifRunning, group, answer);
@@ -62,12 +66,12 @@ final class Waiters {
     }
   }
 
-  private List<Waiter> listOf(SagaRow saga) {
+  private List<Waiter> listOf(RunningSaga saga) {
     return waiting.computeIfAbsent(saga.address, any -> new ArrayList<>(1));
   }
 
   /** Takes over the waiter that a saga holds, as it must before that spills. */
-  void takeFrom(SagaRow saga) {
+  void takeFrom(RunningSaga saga) {
     if (saga.waiter != null) {
       listOf(saga).add(saga.waiter);
       saga.waiter = null;
@@ -80,12 +84,12 @@ final class Waiters {
   }
 
   /** The saga has ended, or has something to show them while it waits for a signal. */
-  void answerAll(SagaRow saga) {
+  void answerAll(RunningSaga saga) {
     List<Waiter> others = waiting.isEmpty() ? null : waiting.remove(saga.address);
     if (saga.waiter == null && others == null) {
       return;
     }
-    Response report = reporter.describe(saga, ResultCode.OK);
+    Response report = reporter.describe(saga.current(), ResultCode.OK);
     if (saga.waiter != null) {
       tell(saga.waiter, saga, report);
       saga.waiter = null;
@@ -95,7 +99,7 @@ final class Waiters {
     }
   }
 
-  private void tell(Waiter waiter, SagaRow saga, Response report) {
+  private void tell(Waiter waiter, RunningSaga saga, Response report) {
     Response outcome = saga.ended() ? report : new Response(waiter.ifRunning(), report.body());
     if (hasRoom()) {
       answer(waiter, outcome);

@@ -47,13 +47,13 @@ final class WideStages {
   }
 
   /** Whether a stage is too much for its saga's row, or for one turn. */
-  static boolean isWide(SagaRow saga, List<Planner.Piece> stage) {
+  static boolean isWide(RunningSaga saga, List<Planner.Piece> stage) {
     return saga.status == SagaRow.Status.FINISHING
         && !stage.isEmpty()
         && (saga.branches.size() + stage.size() > Planner.MAX_BRANCHES || takesTurns(saga, stage));
   }
 
-  private static boolean takesTurns(SagaRow saga, List<Planner.Piece> stage) {
+  private static boolean takesTurns(RunningSaga saga, List<Planner.Piece> stage) {
     long bytes = 0;
     for (Planner.Piece piece : stage) {
       bytes += Planner.size(saga, piece);
@@ -62,7 +62,7 @@ final class WideStages {
   }
 
   /** The saga's next stage, if this leader has stored part of it. */
-  @Nullable Draft resume(SagaRow saga) {
+  @Nullable Draft resume(RunningSaga saga) {
     if (saga.retryAt == 0 || saga.status != SagaRow.Status.FINISHING) {
       return null;
     }
@@ -73,7 +73,7 @@ final class WideStages {
     return draft;
   }
 
-  Draft draft(SagaRow saga, SagaModel model, List<Planner.Piece> stage) throws Failure {
+  Draft draft(RunningSaga saga, SagaModel model, List<Planner.Piece> stage) throws Failure {
     if (takesTurns(saga, stage) && !memory.hasRoom()) {
       throw Failure.notNow("its next stage waits until other sagas have stored theirs");
     }
@@ -95,7 +95,7 @@ final class WideStages {
   /**
    * Stores what one turn may, and says whether that was the rest. If not, the saga is due again.
    */
-  boolean store(SagaRow saga, Draft draft) {
+  boolean store(RunningSaga saga, Draft draft) {
     long bytes = 0;
     while (!draft.unstored.isEmpty() && bytes < Planner.MAX_MESSAGE_BYTES / 2) {
       int place = draft.pages - draft.unstored.size();

@@ -14,7 +14,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.LoneShard;
-import dev.skald.core.legacy.keys.OldKeys;
+import dev.skald.core.identity.OldKeys;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;

@@ -6,7 +6,7 @@ import dev.skald.core.backup.Restores;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.LoneShard;
 import dev.skald.core.identity.Names;
-import dev.skald.core.legacy.keys.OldKeys;
+import dev.skald.core.identity.OldKeys;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Rows;

@@ -15,7 +15,7 @@ class OldDetailTest {
   @CsvSource({"0, 16139ff20000000000000007-1", "255, 16139ff200000000000000ff-0"})
   void itKeepsItsKeyAndHasItWhenWrittenAgain(long nameOfFormat3, String key) {
     Address address = new Address("order", "c1");
-    SagaRow saga = new SagaRow(address);
+    RunningSaga saga = new RunningSaga(address);
     saga.nonce = 7;
     saga.branches.add(new Branch(0, 0, Branch.Kind.OBJECT, address));
     saga.branches.add(new Branch(1, 1, Branch.Kind.CALL, new Address("bank", "")));

@@ -232,13 +232,14 @@ class OldResultsTest {
     Output row = new Output(128).i64(Long.MAX_VALUE).u8(3).i64(11).varint(0);
     row.string("").string("").string(json).varint(0);
     row.varint(1000).varint(10).bool(false).i64(21).varint(version);
-    SagaRow old = new SagaRow(SALE).restore(new Input(row.toBytes()));
+    SagaRow old = SagaRow.read(SALE, new Input(row.toBytes()));
     old.writeTo(row.clear());
-    SagaRow saga = new SagaRow(SALE).restore(new Input(row.toBytes()));
+    EndedSaga saga = (EndedSaga) SagaRow.read(SALE, new Input(row.toBytes()));
+    SagaResult result = saga.result;
     try {
       return text(
           answersOf(app)
-              .ofSaga(SALE, saga.endedVersion, saga.result, saga.resultClasses, saga.resultHash));
+              .ofSaga(SALE, saga.version, result.stored(), result.classes(), result.typeHash()));
     } catch (Failure failure) {
       return text(failure.toResponse());
     }

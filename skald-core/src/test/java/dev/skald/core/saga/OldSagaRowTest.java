@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.channel.Lane;
 import dev.skald.core.digest.RequestDigest;
-import dev.skald.core.legacy.keys.OldKeys;
+import dev.skald.core.identity.OldKeys;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
@@ -28,7 +28,7 @@ class OldSagaRowTest {
     }
 
     Address address = new Address("order", "c1");
-    SagaRow saga = new SagaRow(address).restore(new Input(old.toBytes()));
+    RunningSaga saga = (RunningSaga) SagaRow.read(address, new Input(old.toBytes()));
     saga.writeTo(old.clear());
 
     assertThat(saga.digest).isEqualTo(RequestDigest.ofEarlierRelease(11, format3 ? 21 : 0));
@@ -51,7 +51,7 @@ class OldSagaRowTest {
         .containsExactly(Branch.Kind.CALL, Branch.State.IN_DOUBT, 1500L, "no answer");
     assertThat(saga.deferred)
         .isEqualTo(format3 ? new DeferredMessages.Queue(1, 2, 1100, "waits", true) : null);
-    assertThat(new SagaRow(address).restore(new Input(old.toBytes())))
+    assertThat(SagaRow.read(address, new Input(old.toBytes())))
         .usingRecursiveComparison()
         .isEqualTo(saga);
   }

@@ -412,7 +412,7 @@ public class SagaEngineTest {
     context.prepareSplit(); // It spills to rows.
     shard.commit(context);
     electLeader();
-    SagaRow row = requireNonNull(SagaStore.stored(context.rows, start.address()));
+    RunningSaga row = SagaStore.spilled(context.rows, start.address());
     row.branches.getFirst().hasDetail = false;
     context.rows.put(row.key(), row);
     shard.commit(context);

@@ -23,7 +23,7 @@ class SagaRowTest {
   void aBatchWeighsAllThatASagaWithStalledCallsWrites(int calls) {
     String reason = "障".repeat(500);
     Address address = new Address("trip", "t");
-    SagaRow saga = new SagaRow(address);
+    RunningSaga saga = new RunningSaga(address);
     saga.reason = saga.stall = reason;
     for (int i = 0; i < calls; i++) {
       Branch call = new Branch(i, i, Branch.Kind.CALL, new Address("airline", ""));
@@ -43,14 +43,14 @@ class SagaRowTest {
 
   @Test
   void aKeptInputIsWeighedAndComesBack() {
-    SagaRow saga = new SagaRow(new Address("trip", "t"));
+    EndedSaga saga = new EndedSaga(new Address("trip", "t"));
     saga.status = SagaRow.Status.COMPLETED;
     saga.keptInput = new KeptInput(new byte[5000], 7, 2);
     Output encoded = new Output(64);
     saga.writeTo(encoded);
 
     assertThat(saga.encodedSize(new Output(64))).isGreaterThanOrEqualTo(encoded.size());
-    assertThat(new SagaRow(saga.address).restore(new Input(encoded.toBytes())).keptInput)
+    assertThat(((EndedSaga) SagaRow.read(saga.address, new Input(encoded.toBytes()))).keptInput)
         .usingRecursiveComparison()
         .isEqualTo(saga.keptInput);
   }
@@ -62,7 +62,7 @@ class SagaRowTest {
     for (String id : List.of("first", "second")) {
       assertThat(context.batch.hasRoomFor(WorkClass.NEW)).isTrue();
       Address address = new Address("crawl", id);
-      SagaRow saga = new SagaRow(address);
+      RunningSaga saga = new RunningSaga(address);
       for (int i = 0; i < 5000; i++) {
         saga.branches.add(
             new Branch(0, 0, Branch.Kind.OBJECT, new Address("page", "p".repeat(500) + i)));

@@ -1,7 +1,6 @@
 package dev.skald.core.object.schedule;
 
 import dev.skald.api.Recurrence;
-import dev.skald.core.legacy.cron.OldCron;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Row;
 import dev.skald.core.usercode.Failure;

@@ -1,4 +1,4 @@
-package dev.skald.core.legacy.journal;
+package dev.skald.core.journal;
 
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
@@ -25,7 +25,7 @@ public record OldEntry<H>(
   /** Added to the verdict's byte if the object's address ends the entry. */
   private static final int NAMES_OBJECT = 0x80;
 
-  public static <H> OldEntry<H> read(Input in, Function<Input, H> head) {
+  static <H> OldEntry<H> read(Input in, Function<Input, H> head) {
     int marked;
     return new OldEntry<>(
         in.i32(),

@@ -1,6 +1,5 @@
-package dev.skald.core.legacy.keys;
+package dev.skald.core.identity;
 
-import dev.skald.core.identity.CallKey;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
 

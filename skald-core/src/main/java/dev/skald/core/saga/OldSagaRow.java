@@ -1,8 +1,8 @@
-package dev.skald.core.legacy.sagas;
+package dev.skald.core.saga;
 
 import dev.skald.core.digest.RequestDigest;
+import dev.skald.core.identity.OldKeys;
 import dev.skald.core.journal.Head;
-import dev.skald.core.legacy.keys.OldKeys;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.legacyjson.OldHeader;
@@ -16,9 +16,9 @@ import java.util.List;
  * Translates a saga's row from formats 1 to 3 into today's, as it is read. A migration would
  * lengthen the upgrade's stop by rewriting a day of outcomes, nearly all of which expire unread.
  */
-public final class OldSagaRow {
+final class OldSagaRow {
   /** Added to the status in the rows of later formats. */
-  public static final int LATER_FORMAT = 0x80;
+  static final int LATER_FORMAT = 0x80;
 
   private static final int FIRST_ENDED_STATUS = 3;
 
@@ -52,7 +52,7 @@ public final class OldSagaRow {
   }
 
   /** Takes what follows the status, and gives the same in today's form, with no part left out. */
-  public static Input translate(int status, Input in) {
+  static Input translate(int status, Input in) {
     OldSagaRow old = new OldSagaRow(in);
     return new Input((status >= FIRST_ENDED_STATUS ? old.ended() : old.running()).toBytes());
   }

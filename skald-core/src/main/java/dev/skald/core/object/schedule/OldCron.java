@@ -1,4 +1,4 @@
-package dev.skald.core.legacy.cron;
+package dev.skald.core.object.schedule;
 
 import java.util.Locale;
 
@@ -6,14 +6,14 @@ import java.util.Locale;
  * In format 1, either day field was enough unless one was a star, alone or with a step of 1. The
  * name of Sunday stood for 7, but open-ended steps from 7 began at 0.
  */
-public final class OldCron {
+final class OldCron {
   /** The kind of recurrence under which it was stored. */
-  public static final int KIND = 2;
+  static final int KIND = 2;
 
   private OldCron() {}
 
   /** The expression that means now what {@code text} meant then. */
-  public static String rewrite(String text) {
+  static String rewrite(String text) {
     String[] fields = text.strip().toLowerCase(Locale.ROOT).split("\\s+", -1);
     if (fields.length != 5) {
       return text;

@@ -1,2 +1,0 @@
-/** Reads the journals of formats 1 to 3, which are too many to rewrite. */
-package dev.skald.core.legacy.journal;
