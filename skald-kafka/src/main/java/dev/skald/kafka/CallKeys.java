@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.RecordKey;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 
 /**
- * Makes the keys of format 5, by which a node knows a sink's record under any handler. Nodes read
- * them as {@code RecordKey}s and store them, so their form must never change.
+ * Makes the keys of format 5, by which a node knows a sink's record under any handler. {@link
+ * RecordKey} gives their form.
  */
 final class CallKeys {
   private static final int HASH_DIGITS = 8;
@@ -26,11 +27,7 @@ final class CallKeys {
     sink = ":" + HexFormat.of().toHexDigits(hash) + ":" + former + ":";
     List<String> handlers = config.getList(SinkConfig.HANDLER);
     listed =
-        handlers.size() == 1
-            ? ""
-            : handlers.stream()
-                .map(name -> HexFormat.of().toHexDigits(name.hashCode()))
-                .collect(joining());
+        handlers.size() == 1 ? "" : handlers.stream().map(RecordKey::hashOf).collect(joining());
   }
 
   String of(Delivery delivery) {

@@ -1,5 +1,6 @@
 package dev.skald.kafka;
 
+import dev.skald.model.wire.RecordKey;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -9,22 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param flaw why the record can't be read, in which case the message only stands in for it
  */
 record Delivery(Backlog.Entry entry, Message message, @Nullable String flaw) {
-  /**
-   * Clusters store these, so their form must never change. The timestamp tells a record from one at
-   * the same offset of a topic that was deleted, or that is in another Kafka cluster.
-   */
   String idempotencyKey() {
     SinkRecord record = entry.record;
-    return "kafka:"
-        + record.originalTopic()
-        + ":"
-        + record.originalKafkaPartition()
-        + ":"
-        + record.originalKafkaOffset()
-        + ":"
-        + record.timestamp()
-        + ":"
-        + message.handler();
+    return RecordKey.of(
+        record.originalTopic(),
+        record.originalKafkaPartition(),
+        record.originalKafkaOffset(),
+        record.timestamp(),
+        message.handler());
   }
 
   /** About what it adds to a batch, where it has two idempotency keys that name its topic. */

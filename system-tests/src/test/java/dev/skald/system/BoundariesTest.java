@@ -6,12 +6,17 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,6 +31,7 @@ class BoundariesTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("dev.skald");
   private static final String[] CORE = {"dev.skald.model..", "dev.skald.core.."};
+  private static final Pattern KAFKA = Pattern.compile("(?i)kafka|skald\\.former");
 
   /** Without one, an async method runs on the common pool's threads. */
   private static final DescribedPredicate<JavaAccess<?>> TAKES_AN_EXECUTOR =
@@ -107,6 +113,19 @@ class BoundariesTest {
             "dev.skald.api",
             "dev.skald.tidewell")
         .check(SKALD);
+  }
+
+  /** A class file holds its names and its strings, with the constants that it uses. */
+  @Test
+  void theCoreKnowsNothingOfKafka() throws IOException {
+    for (JavaClass type : SKALD.that(resideInAnyPackage("dev.skald.core.."))) {
+      try (InputStream file = type.getSource().orElseThrow().getUri().toURL().openStream()) {
+        boolean namesKafka = KAFKA.matcher(new String(file.readAllBytes(), ISO_8859_1)).find();
+        assertThat(namesKafka)
+            .as("%s names Kafka or a connector's setting", type.getName())
+            .isFalse();
+      }
+    }
   }
 
   @Test

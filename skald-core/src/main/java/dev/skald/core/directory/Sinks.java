@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Stores the history that each Kafka sink's offsets belong to, since Connect gives a sink nowhere
- * to keep it. A task that starts in a later history can then tell that records may have been lost.
+ * Stores the history that each sink's offsets belong to, since a sink may have nowhere else to keep
+ * it. A task that starts in a later history can then tell that records may have been lost.
  */
 public final class Sinks {
   static final Set<String> VERBS = Set.of("note-sink", "forget-sink");

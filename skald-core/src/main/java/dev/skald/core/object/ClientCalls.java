@@ -35,6 +35,7 @@ import dev.skald.model.json.Codec;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import dev.skald.model.wire.RecordKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

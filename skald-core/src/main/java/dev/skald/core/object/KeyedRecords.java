@@ -5,16 +5,17 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what an object has made of a Kafka record. A call repeats an earlier one with the same sink
- * or the same handler. So either can be renamed, and yet two sinks can call two handlers. A record
- * that a sink could not read is refused under that sink's first handler, and so for every sink that
- * lists that one.
+ * Finds what an object has made of a sink's record. A call repeats an earlier one with the same
+ * sink or the same handler. So either can be renamed, and yet two sinks can call two handlers. A
+ * record that a sink could not read is refused under that sink's first handler, and so for every
+ * sink that lists that one.
  */
 final class KeyedRecords {
   record Earlier(RecordKey key, Response answer) {}
@@ -50,12 +51,7 @@ final class KeyedRecords {
               ? !other.key.namesSink() && call.formerHandlers().isEmpty()
               : ObjectEngine.model(context, object.type()).handler(handler) == null;
       if (unclear) {
-        throw new Failure(
-            ResultCode.NOT_FOUND,
-            "a sink has already given this record to the handler \""
-                + handler
-                + "\". With a connector and a cluster of 0.5.0 or later, list that handler in"
-                + " skald.former.handlers if it was this sink, or set that to none");
+        throw new Failure(ResultCode.NOT_FOUND, other.key.adviceOnRepeat());
       }
     }
     return null;

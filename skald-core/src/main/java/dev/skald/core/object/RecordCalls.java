@@ -11,14 +11,15 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import dev.skald.model.wire.RecordKey;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the idempotency keys under which an object has been given one Kafka record. No scan finds
- * an appended answer, so each record has a chain of links to its keys. Answers of format 5 and
- * earlier have none, and are scanned for until they have all gone.
+ * Lists the idempotency keys under which an object has been given a sink's record. No scan finds an
+ * appended answer, so each record has a chain of links to its keys. Answers of format 5 and earlier
+ * have none, and are scanned for until they have all gone.
  */
 final class RecordCalls {
   /** Follows a record's name in the keys of its links. No UTF-8 has this byte. */

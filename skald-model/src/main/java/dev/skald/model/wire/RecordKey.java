@@ -1,4 +1,4 @@
-package dev.skald.core.object;
+package dev.skald.model.wire;
 
 import java.util.HexFormat;
 import java.util.List;
@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The idempotency key of a Kafka sink's call: {@code kafka:TOPIC:PARTITION:OFFSET:TIME:HANDLER},
  * which from format 5 goes on with {@code :SINK:FORMER:call} or {@code :SINK:FORMER:refuse}. A sink
- * of several handlers adds {@code :LISTED}.
+ * of several handlers adds {@code :LISTED}. The connector writes these keys, and nodes read and
+ * store them, so their form must never change. The core sees only the parts, which any sink could
+ * have.
  *
  * @param record all that comes before the handler
  * @param sink the hash of the connector's name, or empty in the shorter form
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param refuse whether the sink can't read the record, and only wants a refusal stored
  * @param listed the hash codes of the sink's handlers, in eight hex digits each
  */
-record RecordKey(
+public record RecordKey(
     String text,
     String record,
     String handler,
@@ -31,8 +33,22 @@ record RecordKey(
           "(kafka:[^:]+:\\d+:\\d+:(?:-?\\d+|null):)([^:]+)"
               + "(?::([0-9a-f]{16}):([^:]*):(call|refuse)(?::([0-9a-f]+))?)?");
 
+  /**
+   * The shorter form. The time tells a record from one at the same offset of a topic that was
+   * deleted, or that is in another Kafka cluster.
+   */
+  public static String of(
+      String topic, int partition, long offset, @Nullable Long time, String handler) {
+    return "kafka:" + topic + ":" + partition + ":" + offset + ":" + time + ":" + handler;
+  }
+
+  /** A handler as it stands in {@link #listed}. */
+  public static String hashOf(String handler) {
+    return HexFormat.of().toHexDigits(handler.hashCode());
+  }
+
   /** Gives null for any other client's key. */
-  static @Nullable RecordKey parse(String text) {
+  public static @Nullable RecordKey parse(String text) {
     if (!text.startsWith("kafka:")) {
       return null;
     }
@@ -52,8 +68,8 @@ record RecordKey(
   }
 
   /** Whether the sink has several handlers, of which that is one. */
-  boolean lists(String other) {
-    String hash = HexFormat.of().toHexDigits(other.hashCode());
+  public boolean lists(String other) {
+    String hash = hashOf(other);
     for (int at = 0; at < listed.length(); at += hash.length()) {
       if (listed.startsWith(hash, at)) {
         return true;
@@ -62,12 +78,20 @@ record RecordKey(
     return false;
   }
 
-  boolean namesSink() {
+  public boolean namesSink() {
     return !sink.isEmpty();
   }
 
+  /** Tells an operator what to do about a later call which may or may not repeat this one. */
+  public String adviceOnRepeat() {
+    return "a sink has already given this record to the handler \""
+        + handler
+        + "\". With a connector and a cluster of 0.5.0 or later, list that handler in"
+        + " skald.former.handlers if it was this sink, or set that to none";
+  }
+
   /** Whether an earlier key of the same record is known to be this sink's own. */
-  boolean owns(RecordKey earlier) {
+  public boolean owns(RecordKey earlier) {
     return formerHandlers.contains(earlier.handler)
         || (namesSink()
             && (earlier.namesSink() ? sink.equals(earlier.sink) : handler.equals(earlier.handler)));
