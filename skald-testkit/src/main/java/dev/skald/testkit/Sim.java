@@ -37,7 +37,6 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -67,9 +65,6 @@ public final class Sim {
   private static final Duration PATIENCE = Duration.ofDays(366);
   private static final long MEAN_FAULT_GAP_MILLIS = 1000;
   private static final int STALLED_SHOWN = 10;
-
-  /** Small, so that a short scenario also meets checkpoints and snapshots. */
-  private static final Settings CRAMPED = new Settings(Settings.DEFAULT.retention(), 8 << 10, 64);
 
   private final Cluster cluster;
   private final Caller caller;
@@ -99,7 +94,7 @@ public final class Sim {
     }
   }
 
-  private Sim(Cluster cluster, Set<Fault> faults) {
+  Sim(Cluster cluster, Set<Fault> faults) {
     this.cluster = cluster;
     builds.add(new Build(cluster.app(), new Catalog(cluster.app())));
 
@@ -124,39 +119,22 @@ public final class Sim {
    * @param app makes the application afresh for each run, so that no fake keeps its state
    */
   public static void explore(int seeds, Supplier<App> app, Scenario scenario) {
-    if (seeds < 1) {
-      throw new IllegalArgumentException("Explore at least one seed, not " + seeds);
-    }
-    for (long seed = 1; seed <= seeds; seed++) {
-      run(seed, app.get(), scenario, null);
-    }
+    withReplicas(3).explore(seeds, app, scenario);
   }
 
   /**
    * Repeats one run of {@link #explore} exactly, and prints each fault, answer and outside call.
    */
   public static void replay(long seed, Supplier<App> app, Scenario scenario) {
-    run(seed, app.get(), scenario, System.out::println);
+    withReplicas(3).replay(seed, app, scenario);
   }
 
-  private static void run(
-      long seed, App app, Scenario scenario, @Nullable Consumer<String> reader) {
-    Cluster cluster = new Cluster(app, new Layout(3, 1, 3, CRAMPED), seed, reader);
-    try {
-      // A wrong clock may rightly delay a deadline by a day, which few scenarios would expect.
-      Set<Fault> faults = EnumSet.allOf(Fault.class);
-      faults.removeIf(fault -> fault.spoilsAClock() || fault.reshapes());
-      faults.remove(Fault.LOST_STORE_AND_OLD_DISK); // The promises allow for one bad disk.
-      faults.remove(Fault.FORGOTTEN_ACKNOWLEDGEMENT);
-      Sim sim = new Sim(cluster, faults);
-      scenario.run(sim);
-      sim.settle();
-    } catch (Exception | AssertionError e) {
-      throw new AssertionError(
-          "Seed %d failed; Sim.replay(%d, ...) repeats it with a trace. %s"
-              .formatted(seed, seed, e),
-          e);
-    }
+  /**
+   * For exploring a cluster that keeps 3 or 5 copies of each shard, as {@code skald init
+   * --replicas} sets. Five copies run on five nodes, of which two at once may lose their disks.
+   */
+  public static Explorer withReplicas(int replicas) {
+    return new Explorer(replicas);
   }
 
   /**

@@ -134,6 +134,34 @@ class SimTest {
     assertThatThrownBy(() -> Sim.replay(seed, Bank::app, careless)).hasMessage(failure);
   }
 
+  @Test
+  void fiveCopiesAreExploredOnFiveNodesThatAllMeetFaults() {
+    List<String> trace = new ArrayList<>();
+    for (int seed = 1; seed <= 10; seed++) {
+      Sim.withReplicas(5).run(seed, Bank.app(), each -> payOut(each, true), trace::add);
+    }
+
+    for (String node : List.of("n0", "n1", "n2", "n3", "n4")) {
+      assertThat(trace).anyMatch(line -> line.contains(node + " loses power"));
+    }
+  }
+
+  @Test
+  void aFailureWithFiveCopiesSaysHowToReplayIt() {
+    Explorer five = Sim.withReplicas(5);
+    Sim.Scenario careless = each -> payOut(each, false);
+    String failure = catchThrowable(() -> five.explore(200, Bank::app, careless)).getMessage();
+    long seed = Long.parseLong(failure.split(" ", -1)[1]);
+
+    assertThat(failure).contains("Sim.withReplicas(5).replay(" + seed, "money is conserved");
+    assertThatThrownBy(() -> five.replay(seed, Bank::app, careless)).hasMessage(failure);
+  }
+
+  @Test
+  void onlyThreeOrFiveCopiesAreExplored() {
+    assertThatThrownBy(() -> Sim.withReplicas(4)).hasMessage("A shard has 3 or 5 replicas, not 4");
+  }
+
   private static void payOut(Sim sim, boolean honoursKeys) throws Refusal {
     Map<String, Long> wired = new HashMap<>();
     sim.serve(
