@@ -31,6 +31,8 @@ is sold, which can't be undone, and one object counts those reports. Its test ho
 
 The repair keeps a marker in a collection rather than rely on idempotency keys, which expire after a day.
 
+The repair's two shell commands, and a gRPC read with a default, were also run once on a real node. No test keeps them running.
+
 ## Figures that left the manual
 
 Each was measured once, on an earlier build and on cores that the nodes shared with their load.
