@@ -54,3 +54,22 @@ work, so it could not have shown the harm. Heat must now last ten seconds. It mo
 
 We had argued that a comparison can't find anyone slow when all are busy. [A hundred saturated hosts](separate-machines.md#release-020-on-a-hundred-hosts) gave 77 verdicts in 150 s. The factor now grows by one for each 5 ms that the other
 follower takes, and the same machines gave 7. The price is that where every follower takes over about 20 ms, as between distant regions, no host is ever found slow. The runs of `slow-host.json` above were before this change.
+
+## Full hosts
+
+Twelve real hosts of four cores took the peak with their loops 85% busy. The p99 was 300 to 450 ms, but 5 to 11 s in a fifth of the periods, each after a verdict.
+The host handed over both its shards and sat 13 to 26% busy, while its partners were at 98% and refused up to 50,000 requests a second.
+
+We had taken these hosts for merely overloaded. But at each verdict the host was also losing 27 to 43% of its time to its neighbours, so the lag was real. Only the remedy was wrong: such a host still carries far more than its partners have room for.
+
+| option | verdict |
+| --- | --- |
+| Don't judge a host whose loop is busy | A quota or a local neighbour counts as busy, and such a host should go at once if its partners are idle. |
+| A busy leader does not judge | A host with a bad disk would never be relieved at the peak. |
+| **Excuse a lag only if the host is full and the leader that reports it is busy** | Chosen. The host can still give up one shard at a time, to a partner with room. |
+
+Stolen time does not count as busy, so those hosts read 58 to 92% just before their verdicts, and *full* begins at 55%. A host that runs for 30% of the time never reads that.
+If a slow disk or link holds a full host's shards up, its loop or its partners' soon have time to spare, and the verdict follows. This was tested only in the simulation.
+
+**The 762 verdicts among 468 hosts were mostly true.** In the 5 s around a verdict, the median host lost 30% of its time, and three in four lost over 20%, against a mean of a tenth for all hosts.
+They were a third idle, so this rule would change few of them, and their partners had room. Half of the verdicts lasted over 20 s.

@@ -225,6 +225,38 @@ class LeadingUnderLoadTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.4, false", "0.1, true"})
+  void aFullHostThatLagsHandsAllOverOnlyToPeersWithRoom(double peersShare, boolean handsOver) {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 6, peersShare);
+          Node full = stage.cluster.node(1);
+          costEachShard(full, 0.45);
+          lag(full);
+
+          assertThat(stage.time.runUntil(() -> full.host().health().slow(), 8000))
+              .isEqualTo(handsOver);
+        });
+  }
+
+  @Test
+  void aHostThatLagsWithLittleToDoHandsAllOverToBusyPeersToo() {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 6, 0.4);
+          Node slow = stage.cluster.node(1);
+          costEachShard(slow, 0.1);
+          lag(slow);
+
+          assertThat(stage.time.runUntil(() -> leading(slow) == 0, 8000)).isTrue();
+        });
+  }
+
   @Test
   void whenAllAreOverloadedNothingMoves() {
     Stage.play(
@@ -282,6 +314,12 @@ class LeadingUnderLoadTest {
           assertThat(home.host().load().now().congested()).isTrue();
           assertNothingMoves(stage, 10_000);
         });
+  }
+
+  /** A stall of so slow a disk would cost the node its shards by itself. */
+  private static void lag(Node node) {
+    node.disk().stopStalling();
+    node.disk().setSlowdown(60);
   }
 
   private static int leading(Node node) {

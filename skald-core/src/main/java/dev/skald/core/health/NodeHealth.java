@@ -6,6 +6,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Lag;
 import dev.skald.core.routing.Gateway;
+import dev.skald.core.scheduler.HostLoad;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class NodeHealth {
   private final int node;
   private final ClusterMap clusterMap;
   private final BooleanSupplier mapConfirmed;
+  private final HostLoad load;
   private final boolean hadMap;
   private final AtomicReferenceArray<Report> reports;
 
@@ -56,10 +58,12 @@ public final class NodeHealth {
       int node,
       ClusterMap clusterMap,
       List<? extends Loop> loops,
+      HostLoad load,
       boolean hadMap,
       BooleanSupplier mapConfirmed) {
     this.node = node;
     this.clusterMap = clusterMap;
+    this.load = load;
     this.mapConfirmed = mapConfirmed;
     loop = loops.getFirst();
     long now = loop.millis();
@@ -102,8 +106,8 @@ public final class NodeHealth {
   }
 
   private void judgePace(long now) {
-    // It takes much lag to become slow, and only some to stay so.
-    int laggards = count(r -> r.lag() == Lag.MUCH || (slow && r.lag() == Lag.SOME));
+    boolean full = load.now().full();
+    int laggards = count(replica -> replica.lag() != null && counts(replica.lag(), full));
     boolean lagging = 2 * laggards > count(replica -> replica.lag() != null) && !leadsForOthers();
     boolean compared = 2 * count(ReplicaHealth::allInSync) > count(replica -> true);
     if (slowness.update(lagging, compared, now) != slow) {
@@ -114,6 +118,19 @@ public final class NodeHealth {
         LOG.info("This node keeps up with its peers again, and may take its shards back.");
       }
     }
+  }
+
+  /**
+   * It takes much lag to become slow, and only some to stay so. A node that its own work has filled
+   * keeps that work beside busy peers, since all of it would be too much for them.
+   */
+  private boolean counts(Lag lag, boolean full) {
+    return switch (lag) {
+      case NONE -> false;
+      case SOME -> slow;
+      case MUCH -> true;
+      case MUCH_BESIDE_BUSY -> slow || !full;
+    };
   }
 
   /** It then lags because it has more to do. Were it to hand over, a partner would have double. */

@@ -117,7 +117,7 @@ public final class Host {
     }
     // A disk that was formatted for the founding has the map of that time, in the configuration.
     boolean hadMap = map.found() || !storage.refilling();
-    health = new NodeHealth(node, clusterMap, loops, hadMap, heartbeater::vouched);
+    health = new NodeHealth(node, clusterMap, loops, env.load(), hadMap, heartbeater::vouched);
     // An empty disk has nothing to lose, and its configuration may name no node that is left.
     PeerFilter peerFilter =
         new PeerFilter(

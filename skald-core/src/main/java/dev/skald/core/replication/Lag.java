@@ -6,5 +6,7 @@ public enum Lag {
   /** Clearly longer, as an ordinary difference between hosts or links may explain. */
   SOME,
   /** Over twice as long. */
-  MUCH
+  MUCH,
+  /** The same, by a leader that is too busy to take the follower's shards. */
+  MUCH_BESIDE_BUSY
 }

@@ -347,7 +347,8 @@ final class LeaderState implements Role {
     }
     Lag lag = lag(follower);
     if (lag != Lag.NONE) {
-      context.send(follower.peer, new Lagging(term, lag == Lag.MUCH));
+      boolean besideBusy = lag == Lag.MUCH && context.busy();
+      context.send(follower.peer, new Lagging(term, besideBusy ? Lag.MUCH_BESIDE_BUSY : lag));
     }
   }
 

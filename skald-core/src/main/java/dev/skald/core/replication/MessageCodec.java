@@ -29,6 +29,9 @@ import java.util.zip.CRC32C;
 
 /** Messages as bytes. {@code Frames.VERSION} covers this format. */
 final class MessageCodec {
+  /** Sent by position. 0.5.0 takes any but the first for {@code MUCH}. */
+  private static final List<Lag> LAGS = List.of(Lag.SOME, Lag.MUCH, Lag.MUCH_BESIDE_BUSY);
+
   /** The most entries in an {@link AppendEntries}. */
   static final int MAX_ENTRIES = 1024;
 
@@ -98,7 +101,7 @@ final class MessageCodec {
       case SteppedDown m -> start(out, Kind.STEPPED_DOWN).i32(m.term());
       case Probe m -> start(out, Kind.PROBE).i64(m.nonce());
       case Report m -> put(out, m);
-      case Lagging m -> start(out, Kind.LAGGING).i32(m.term()).bool(m.much());
+      case Lagging m -> start(out, Kind.LAGGING).i32(m.term()).u8(LAGS.indexOf(m.lag()));
       case Seek m -> start(out, Kind.SEEK).varint(m.member());
       case Found m -> start(out, Kind.FOUND).varint(m.member());
       case Tail m -> put(start(out, Kind.TAIL).i64(m.nonce()), m.append());
@@ -138,7 +141,7 @@ final class MessageCodec {
                   in.bool(),
                   in.bool(),
                   new Report.Run(in.i64(), in.bool(), in.bool()));
-          case LAGGING -> new Lagging(term(in), in.bool());
+          case LAGGING -> new Lagging(term(in), LAGS.get(Math.min(in.u8(), LAGS.size() - 1)));
           case SEEK -> new Seek(in.varint());
           case FOUND -> new Found(in.varint());
           case TAIL -> tail(in);

@@ -264,7 +264,7 @@ final class Raft {
 
   void onLagging(Lagging notice) {
     if (role instanceof FollowerState following && notice.term() == term()) {
-      following.lagging(notice.much() ? Lag.MUCH : Lag.SOME, context.now());
+      following.lagging(notice.lag(), context.now());
     }
   }
 

@@ -59,8 +59,8 @@ sealed interface RaftMessage {
   /** The leader of {@code term} has stepped down, so there is no need to wait for a time-out. */
   record SteppedDown(int term) implements RaftMessage {}
 
-  /** The follower answers more slowly than the others do: see {@link Lag}. */
-  record Lagging(int term, boolean much) implements RaftMessage {}
+  /** The follower answers more slowly than the others do: {@code lag} is not {@code NONE}. */
+  record Lagging(int term, Lag lag) implements RaftMessage {}
 
   /** A leader that can't hear {@code member} asks another follower, who passes it on. */
   record Seek(int member) implements RaftMessage {}

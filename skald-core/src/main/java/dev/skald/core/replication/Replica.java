@@ -109,6 +109,11 @@ public interface Replica {
       return false;
     }
 
+    /** Whether its node is too busy to take over all that a peer leads. */
+    default boolean busy() {
+      return false;
+    }
+
     /** Its node's, which snapshots and old entries wait for. */
     Pace copyingPace();
 

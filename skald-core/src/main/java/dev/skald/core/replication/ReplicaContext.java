@@ -80,6 +80,10 @@ final class ReplicaContext {
     return owner.cold();
   }
 
+  boolean busy() {
+    return owner.busy();
+  }
+
   boolean wouldRatherFollow() {
     return reluctant || (cold() && warmPeer);
   }

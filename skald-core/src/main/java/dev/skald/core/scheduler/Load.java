@@ -22,6 +22,11 @@ public record Load(double busy, double queueing) {
   private static final double CONGESTED = 0.5;
   private static final double MOST_QUEUEING_WITH_ROOM = 0.15;
   private static final double MOST_BUSY_WITH_ROOM = 0.85;
+  private static final double MOST_BUSY_WITH_AMPLE_ROOM = 0.75;
+
+  /** Time that is stolen from a virtual machine is not busy, and may be a third of all. */
+  private static final double LEAST_BUSY_WHEN_FULL = 0.55;
+
   private static final int STEPS = 100;
 
   /** Whether work mostly has to wait. One pause is not enough for that. */
@@ -32,6 +37,16 @@ public record Load(double busy, double queueing) {
   /** Whether it may be given more. A loop may be neither congested nor have room. */
   public boolean hasRoom() {
     return queueing < MOST_QUEUEING_WITH_ROOM && busy < MOST_BUSY_WITH_ROOM;
+  }
+
+  /** Whether it could carry twice its work, which larger batches would make far cheaper. */
+  public boolean hasAmpleRoom() {
+    return hasRoom() && busy < MOST_BUSY_WITH_AMPLE_ROOM;
+  }
+
+  /** Whether its own work has filled it. A loop that is kept from running has no room either. */
+  public boolean full() {
+    return !hasRoom() && busy >= LEAST_BUSY_WHEN_FULL;
   }
 
   /** The share of its time that is to spare, from 0 to 1. It is 0 once it is congested. */

@@ -532,6 +532,11 @@ final class Shard implements Replica.Owner {
   }
 
   @Override
+  public boolean busy() {
+    return !env.load().now().hasAmpleRoom();
+  }
+
+  @Override
   public Pace copyingPace() {
     return env.load().copying;
   }

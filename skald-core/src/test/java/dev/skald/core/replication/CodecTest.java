@@ -120,7 +120,9 @@ class CodecTest {
       case 6 -> new SteppedDown(term(any));
       case 7 -> new Probe(any.anyLong());
       case 8 -> report(any);
-      case 9 -> new RaftMessage.Lagging(term(any), any.flag());
+      case 9 ->
+          new RaftMessage.Lagging(
+              term(any), any.flag() ? Lag.SOME : any.flag() ? Lag.MUCH : Lag.MUCH_BESIDE_BUSY);
       case 10 -> new Offer(term(any), number(any), position(any), any.list(0, 3, () -> part(any)));
       case 11 -> pull(any);
       case 12 -> new RaftMessage.Tail(any.anyLong(), append(any, 1));
