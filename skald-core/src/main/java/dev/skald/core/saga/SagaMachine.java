@@ -3,27 +3,20 @@ package dev.skald.core.saga;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.skald.api.Plan;
-import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
-import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.context.TurnContext;
-import dev.skald.core.identity.CallKey;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
-import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.value.Stored;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +29,10 @@ final class SagaMachine {
   private final SagaStore store;
   private final SagaJournal journal;
   private final Planner planner;
-  private final SagaAdmission admission;
+
   private final Outbox outbox;
-  private final CallIntake calls;
+  private final Launcher launcher;
+  private final Compensator compensator;
   private final DeferredMessages deferred;
   private final Tries tries;
   private final WideStages wide;
@@ -61,9 +55,9 @@ final class SagaMachine {
     this.context = context;
     this.store = store;
     this.planner = planner;
-    this.admission = admission;
+
     this.outbox = outbox;
-    this.calls = calls;
+
     this.tellWaiters = tellWaiters;
     deferred = new DeferredMessages(context, outbox);
     journal = new SagaJournal(context, store, planner);
@@ -73,13 +67,15 @@ final class SagaMachine {
     wide = new WideStages(context);
     unusedSignals = new UnusedSignals(context, store, planner, outbox);
     family = new Family(context, outbox, journal, new ChildWindow());
+    launcher = new Launcher(context, store, planner, journal, admission, family, outbox, calls);
+    compensator = new Compensator(context, store, journal, family, unusedSignals, outbox, calls);
   }
 
   void start(
       RunningSaga saga, String sender, SagaStore.Origin origin, @Nullable Object parsedInput) {
     store.begin(saga, origin);
     if (parsedInput != null) {
-      Planner.keepInput(saga, parsedInput, origin.input().length);
+      SagaReader.keepInput(saga, parsedInput, origin.input().length);
     }
     journal.started(saga, sender, origin.input());
     context.count(Counters.Count.SAGAS_STARTED);
@@ -146,10 +142,10 @@ final class SagaMachine {
         Tries.Next next = Tries.canAdvance(branch) ? tries.advance(saga, model, branch) : null;
         if (next != null && saga.hasPagesLeft() && i < requireNonNull(saga.pages).first()) {
           // Pages take all the last places, so a try beside them takes that of the refused one.
-          freeForReuse(saga, i);
-          launchInPlace(saga, model, i, next.piece(), next.number());
+          launcher.freeForReuse(saga, i);
+          launcher.launchInPlace(saga, model, i, next.piece(), next.number());
         } else if (next != null) {
-          launch(saga, model, List.of(next.piece()), next.number());
+          launcher.launch(saga, model, List.of(next.piece()), next.number());
         }
       } catch (Failure failure) {
         planFailed(saga, planner.workName(saga, branch), failure);
@@ -347,7 +343,8 @@ final class SagaMachine {
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
       if (branch.limitAt() <= context.passed() && branch.awaitsReadWithDefault()) {
-        abandon(saga, i, Branch.State.APPLIED, "its time has passed, so it takes its default");
+        compensator.abandon(
+            saga, i, Branch.State.APPLIED, "its time has passed, so it takes its default");
       } else if (branch.limitAt() <= context.passed()) {
         decideToUndo(
             saga,
@@ -367,14 +364,6 @@ final class SagaMachine {
     if (saga.status == SagaRow.Status.RUNNING && saga.deadline() <= context.passed()) {
       reachDeadline(saga);
     }
-  }
-
-  /** Goes on without a read. If that is in flight, its end finds that nobody waits for it. */
-  private void abandon(RunningSaga saga, int index, Branch.State next, String why) {
-    Branch read = saga.branches.get(index);
-    calls.drop(read.target.type(), read.time, saga.keyOf(index));
-    read.settle(next);
-    journal.branch(saga, index, Entry.Verdict.DROPPED, why.getBytes(UTF_8));
   }
 
   /**
@@ -405,10 +394,10 @@ final class SagaMachine {
       Branch branch = saga.branches.get(i);
       boolean due = branch.timed() && branch.time <= context.passed();
       if (branch.state == Branch.State.TO_UNDO_AGAIN && (due || retryNow)) {
-        sendUndo(saga, i);
+        compensator.sendUndo(saga, i);
       } else if (branch.state == Branch.State.TO_RESEND && (due || retryNow)) {
         if (resentBytes < Planner.MAX_MESSAGE_BYTES) {
-          resentBytes += resend(saga, i);
+          resentBytes += launcher.resend(saga, i);
         } else {
           branch.time = context.now() + 1; // Many pages' stragglers need many turns.
         }
@@ -427,32 +416,6 @@ final class SagaMachine {
       journal.branch(
           saga, index, Entry.Verdict.DROPPED, "its signal did not come in time".getBytes(UTF_8));
     }
-  }
-
-  /** Gives the bytes of the message that it has sent. */
-  private int resend(RunningSaga saga, int index) {
-    if (saga.status == SagaRow.Status.COMPENSATING) {
-      return 0; // It is about to be fenced, as any step that has not been applied.
-    }
-    Branch branch = saga.branches.get(index);
-    boolean undoable = saga.status == SagaRow.Status.RUNNING;
-    if (!undoable) {
-      // The refusal is recorded under the step's key, so that is freed first, on the same lane.
-      freeForReuse(saga, index);
-    }
-    SagaStore.Detail step = store.detail(saga, index);
-    send(
-        saga,
-        new Envelope.Step(
-            saga.address,
-            branch.target,
-            saga.keyOf(index),
-            step.name(),
-            step.body(),
-            undoable,
-            saga.epoch));
-    branch.state = Branch.State.PENDING;
-    return step.body().length;
   }
 
   String currentStep(RunningSaga saga) {
@@ -484,7 +447,7 @@ final class SagaMachine {
   private void decideToFinish(RunningSaga saga) {
     saga.become(SagaRow.Status.FINISHING);
     journal.decidedToFinish(saga);
-    freeKeys(saga, 0); // They will never be undone, so their objects may now be deleted.
+    launcher.freeKeys(saga, 0); // They will never be undone, so their objects may now be deleted.
     family.finishAll(saga);
   }
 
@@ -492,8 +455,9 @@ final class SagaMachine {
     if (saga.status != SagaRow.Status.COMPENSATING) {
       goForward(saga);
     }
-    if (saga.status == SagaRow.Status.COMPENSATING) {
-      goBack(saga);
+    if (saga.status == SagaRow.Status.COMPENSATING && compensator.goBack(saga)) {
+      launcher.freeKeys(saga, 0);
+      end(saga, SagaRow.Status.COMPENSATED, SagaResult.NONE);
     }
     save(saga);
   }
@@ -536,7 +500,7 @@ final class SagaMachine {
           }
         } else if (saga.stages == model.stages()) {
           SagaResult result = resultToKeep(saga, model);
-          freeKeys(
+          launcher.freeKeys(
               saga, saga.status == SagaRow.Status.FINISHING ? model.saga().firstFinalStage() : 0);
           saga.stall = "";
           saga.failures = 0;
@@ -579,17 +543,17 @@ final class SagaMachine {
     int first = requireNonNull(saga.pages).first();
     for (int i = first; i < saga.branches.size(); i++) {
       if (saga.branches.get(i).isSettled()) {
-        freeForReuse(saga, i);
+        launcher.freeForReuse(saga, i);
       }
     }
     List<Planner.Piece> page = FinalPages.turn(context.rows, saga);
     int placed = 0;
     for (int i = first; i < saga.branches.size() && placed < page.size(); i++) {
       if (saga.branches.get(i).isSettled()) {
-        launchInPlace(saga, model, i, page.get(placed++), 0);
+        launcher.launchInPlace(saga, model, i, page.get(placed++), 0);
       }
     }
-    launch(saga, model, page.subList(placed, page.size()), 0);
+    launcher.launch(saga, model, page.subList(placed, page.size()), 0);
   }
 
   /** Gives false if the stage needs more turns to be stored. */
@@ -599,7 +563,7 @@ final class SagaMachine {
       List<Planner.Piece> pieces = planner.nextStage(saga, model);
       if (!WideStages.isWide(saga, pieces)) {
         saga.stages++;
-        launch(saga, model, pieces, 0);
+        launcher.launch(saga, model, pieces, 0);
         return true;
       }
       draft = wide.draft(saga, model, pieces);
@@ -608,8 +572,8 @@ final class SagaMachine {
       return false;
     }
     saga.stages++;
-    launch(saga, model, draft.beside, 0);
-    launch(saga, model, FinalPages.begin(context.rows, saga, draft.pages), 0);
+    launcher.launch(saga, model, draft.beside, 0);
+    launcher.launch(saga, model, FinalPages.begin(context.rows, saga, draft.pages), 0);
     return true;
   }
 
@@ -658,256 +622,6 @@ final class SagaMachine {
   private void stall(RunningSaga saga, String reason) {
     saga.stall = reason;
     saga.retryAt = context.time.retryTime(++saga.failures);
-  }
-
-  /**
-   * When the saga last waited for its tree or for something outside the cluster, or else when it
-   * started. A call that is queued long after that has been delayed by a fault, and is paced.
-   */
-  private long readySince(RunningSaga saga) {
-    if ((!saga.branches.isEmpty() && saga.branches.getLast().kind != Branch.Kind.OBJECT)
-        || saga.hasPagesLeft()
-        || (saga.isInTree() && saga.status == SagaRow.Status.FINISHING)) {
-      return context.now();
-    }
-    for (Branch branch : saga.branches) {
-      if (branch.kind != Branch.Kind.OBJECT || branch.tryNumber() > 0) {
-        return saga.phaseAt;
-      }
-    }
-    return saga.startedAt;
-  }
-
-  private void launch(
-      RunningSaga saga, SagaModel model, List<Planner.Piece> pieces, int tryNumber) {
-    long since = tryNumber > 0 ? context.now() : readySince(saga);
-
-    saga.phaseAt = context.now();
-    int first = saga.branches.size();
-    for (Planner.Piece piece : pieces) {
-      Branch branch = piece.branch();
-      store.addBranch(saga, branch);
-      timeWait(model, branch); // Before any child beside it is told how much time is left.
-    }
-    for (int index = first; index < saga.branches.size(); index++) {
-      launch(saga, model, index, pieces.get(index - first), tryNumber, since);
-    }
-  }
-
-  private void timeWait(SagaModel model, Branch branch) {
-    if (branch.isWait()) {
-      branch.time = context.now() + model.step(branch.step).timeout().toMillis();
-    }
-  }
-
-  /** A key that is to be used again must be freed on its steps' lane, and not the callback's. */
-  private void freeForReuse(RunningSaga saga, int index) {
-    Branch branch = saga.branches.get(index);
-    if (branch.kind == Branch.Kind.OBJECT) {
-      send(saga, new Envelope.FreeKey(branch.target.hash(), saga.keyOf(index)));
-    }
-  }
-
-  private void launchInPlace(
-      RunningSaga saga, SagaModel model, int index, Planner.Piece piece, int tryNumber) {
-    store.replaceBranch(saga, index, piece.branch());
-    timeWait(model, piece.branch());
-    saga.phaseAt = context.now();
-    launch(saga, model, index, piece, tryNumber, saga.phaseAt);
-  }
-
-  private void launch(
-      RunningSaga saga,
-      SagaModel model,
-      int index,
-      Planner.Piece piece,
-      int tryNumber,
-      long since) {
-    boolean finishing = saga.status == SagaRow.Status.FINISHING;
-    Branch branch = piece.branch();
-    branch.attempt = Try.of(model.step(branch.step).options(), tryNumber, saga.phaseAt);
-    admission.launched(model, branch);
-    saga.messageBytes += finishing ? 0 : Planner.size(saga, piece);
-    switch (branch.kind) {
-      case OBJECT -> {
-        send(
-            saga,
-            new Envelope.Step(
-                saga.address,
-                branch.target,
-                saga.keyOf(index),
-                piece.name(),
-                piece.body(),
-                !finishing,
-                saga.epoch));
-        if (finishing) {
-          store.putDetail(
-              saga, index, new SagaStore.Detail(piece.name(), piece.body(), Bytes.EMPTY));
-        } else if (model.saga().firstFinalStage() < model.stages()) {
-          // Its object forgets the step at the decision, after which only this names the handler.
-          store.putDetail(
-              saga, index, new SagaStore.Detail(piece.name(), Bytes.EMPTY, Bytes.EMPTY));
-        }
-      }
-      case CALL -> {
-        Call.Purpose purpose = finishing ? finalPurpose(branch) : Call.Purpose.STEP;
-        CallKey key = keyOf(saga, model, piece);
-        if (piece.byDefault().length > 0) {
-          store.putDetail(
-              saga, index, new SagaStore.Detail(piece.name(), Bytes.EMPTY, piece.byDefault(), key));
-        }
-        branch.time =
-            calls.add(
-                branch.target.type(),
-                Call.of(
-                        saga.address,
-                        saga.keyOf(index),
-                        purpose,
-                        piece.name(),
-                        piece.body(),
-                        Bytes.EMPTY,
-                        null,
-                        key,
-                        saga.epoch)
-                    .traced(saga.trace),
-                since);
-      }
-      case CHILDREN -> family.launch(saga, index, piece.body());
-      case SIGNAL, OPTIONAL_SIGNAL -> {
-        if (saga.signal(model.step(branch.step).name()) != null) {
-          journal.waited(saga, branch);
-          saga.endWait(branch, context.now());
-        }
-      }
-    }
-  }
-
-  private static Call.Purpose finalPurpose(Branch branch) {
-    return branch.attempt == null || branch.attempt.last()
-        ? Call.Purpose.FINAL_STEP
-        : Call.Purpose.FINAL_TRY;
-  }
-
-  /** It goes by the kind of step, since the number of its calls may differ after a restore. */
-  private CallKey keyOf(RunningSaga saga, SagaModel model, Planner.Piece call) {
-    Plan.Entry<Object> step = model.step(call.branch().step);
-    String name = call.callName();
-    boolean only = step.kind() != Plan.Kind.EACH;
-    boolean mayRead = call.branch().onlyReads || saga.status == SagaRow.Status.FINISHING;
-    CallKey key = mayRead ? context.keyIfRead(call.branch().target.type(), call.name()) : null;
-    if (key != null) {
-      return key;
-    } else if (only) {
-      key = context.names.ofOnlyCall(saga.address, planner.tryName(saga, call.branch()));
-    } else if (name != null) {
-      key =
-          context.names.ofCallInStep(
-              saga.address, step.name(), call.branch().target.type(), call.name(), name);
-    } else {
-      key = context.names.ofUnnamedCall();
-    }
-    return context.restores.judge(key, only || name != null, saga.epoch);
-  }
-
-  /**
-   * Undoes from the last branch back. That order also keeps send order at any one object: a later
-   * step still on its way is fenced before an earlier one is undone. Only a step that follows a
-   * signal is waited for instead, since its undo may have to give a payment back.
-   */
-  private void goBack(RunningSaga saga) {
-    int openStage = -1;
-    int awaitedStage = unusedSignals.beforeUndos(saga);
-    Set<Address> awaited = awaitedStage < 0 ? Set.of() : new HashSet<>();
-    // That stage is judged whole, so its applied steps wait too.
-    boolean replyIsDue =
-        awaitedStage >= 0
-            && saga.branches.stream().anyMatch(b -> b.stage == awaitedStage && b.awaitsReply());
-    for (int i = saga.branches.size() - 1; i >= 0; i--) {
-      Branch branch = saga.branches.get(i);
-      if (branch.stage < openStage && !saga.terms.independentUndos()) {
-        break;
-      }
-      if (replyIsDue
-          && branch.stage == awaitedStage
-          && branch.kind == Branch.Kind.OBJECT
-          && (branch.awaitsReply() || branch.state == Branch.State.APPLIED)) {
-        awaited.add(branch.target);
-      } else if (branch.state == Branch.State.PENDING
-          || branch.state == Branch.State.APPLIED
-          || branch.state == Branch.State.TO_RESEND) {
-        if (!awaited.contains(branch.target)) {
-          beginUndo(saga, i);
-        }
-      } else if (branch.state == Branch.State.RESTING || Tries.canAdvance(branch)) {
-        Tries.close(branch);
-      }
-      if (branch.state != Branch.State.CLOSED) {
-        openStage = Math.max(openStage, branch.stage);
-      }
-    }
-    if (openStage < 0) {
-      freeKeys(saga, 0);
-      end(saga, SagaRow.Status.COMPENSATED, SagaResult.NONE);
-    }
-  }
-
-  private void beginUndo(RunningSaga saga, int index) {
-    Branch branch = saga.branches.get(index);
-    String service = branch.target.type();
-    if (branch.kind == Branch.Kind.OBJECT) {
-      sendUndo(saga, index);
-    } else if (branch.kind == Branch.Kind.CHILDREN) {
-      family.undo(saga, index);
-    } else if (branch.isWait() || (branch.onlyReads && branch.state == Branch.State.APPLIED)) {
-      branch.settle(Branch.State.CLOSED);
-    } else if (branch.onlyReads) {
-      abandon(saga, index, Branch.State.CLOSED, "");
-    } else if (branch.state == Branch.State.APPLIED) {
-      SagaStore.Detail detail = store.detail(saga, index);
-      calls.add(
-          service,
-          Call.of(
-                  saga.address,
-                  saga.keyOf(index),
-                  Call.Purpose.UNDO,
-                  detail.name(),
-                  detail.body(),
-                  detail.result(),
-                  null,
-                  requireNonNull(detail.callKey()),
-                  saga.epoch)
-              .traced(saga.trace),
-          saga.phaseAt);
-      branch.state = Branch.State.UNDOING;
-    } else if (calls.drop(service, branch.time, saga.keyOf(index))) {
-      branch.settle(Branch.State.CLOSED);
-      journal.branch(saga, index, Entry.Verdict.DROPPED, Bytes.EMPTY);
-    } else {
-      branch.state = Branch.State.IN_DOUBT;
-    }
-  }
-
-  private void send(RunningSaga saga, Envelope message) {
-    outbox.post(message, saga.lane(), false);
-  }
-
-  private void sendUndo(RunningSaga saga, int index) {
-    Branch branch = saga.branches.get(index);
-    branch.state = Branch.State.UNDOING;
-    outbox.post(new Envelope.Undo(saga.address, branch.target, saga.keyOf(index), saga.epoch));
-  }
-
-  /** Frees the keys of the steps that have been sent, from that stage on. */
-  private void freeKeys(RunningSaga saga, int firstStage) {
-    for (int i = 0; i < saga.branches.size(); i++) {
-      Branch branch = saga.branches.get(i);
-      if (branch.kind == Branch.Kind.OBJECT && branch.stage >= firstStage) {
-        // A callback may delete an object only once its key is free, so the two share a lane.
-        Lane lane =
-            saga.hasCallback && branch.state == Branch.State.APPLIED ? Lane.EVENTS : saga.lane();
-        outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(i)), lane, false);
-      }
-    }
   }
 
   private void end(RunningSaga saga, SagaRow.Status status, SagaResult result) {
