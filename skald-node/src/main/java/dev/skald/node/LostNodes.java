@@ -77,8 +77,7 @@ final class LostNodes {
 
   private static byte[] endWith(List<ShardSpec> shards, Output out) {
     if (!shards.isEmpty()) {
-      out.varint(shards.size());
-      shards.forEach(shard -> shard.writeTo(out));
+      out.list(shards, shard -> shard.writeTo(out));
     }
     return out.toBytes();
   }

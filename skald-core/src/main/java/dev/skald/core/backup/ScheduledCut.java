@@ -48,8 +48,7 @@ public record ScheduledCut(long number, long cut, @Nullable Keeper keeper) imple
   public void writeTo(Output out) {
     out.varint(number).varint(cut).bool(keeper != null);
     if (keeper != null) {
-      out.i32(keeper.shard).i32(keeper.end).varint(keeper.nodes.size());
-      keeper.nodes.forEach(out::varint);
+      out.i32(keeper.shard).i32(keeper.end).varints(keeper.nodes);
     }
   }
 

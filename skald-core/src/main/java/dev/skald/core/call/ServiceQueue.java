@@ -469,10 +469,6 @@ final class ServiceQueue implements Row {
     return !fresh.isEmpty() || hasRowsToTry();
   }
 
-  int rowsToTry() {
-    return rowsToTry;
-  }
-
   boolean hasRowsToTry() {
     return rowsToTry > 0 || isCounting();
   }

@@ -470,8 +470,7 @@ public sealed interface Envelope {
       implements ForShard {
     @Override
     public void writeTo(Output out) {
-      out.u8(31).i32(destination).i32(from).i32(to).varint(history).varint(whole.size());
-      whole.forEach(out::i64);
+      out.u8(31).i32(destination).i32(from).i32(to).varint(history).list(whole, out::i64);
     }
   }
 

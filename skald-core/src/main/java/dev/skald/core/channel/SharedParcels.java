@@ -22,8 +22,7 @@ public record SharedParcels(List<Range> ranges) {
   }
 
   Output writeTo(Output out) {
-    out.varint(ranges.size());
-    ranges.forEach(range -> out.i32(range.owner()).varint(range.until()));
+    out.list(ranges, range -> out.i32(range.owner()).varint(range.until()));
     return out;
   }
 

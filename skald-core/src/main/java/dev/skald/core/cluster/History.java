@@ -38,8 +38,7 @@ public record History(List<Step> steps) {
   public Output writeTo(Output out) {
     out.varint(steps.size());
     for (Step step : steps) {
-      out.varint(step.lost).varint(step.witnesses.size());
-      step.witnesses.forEach(out::varint);
+      out.varint(step.lost).varints(step.witnesses);
     }
     return out;
   }

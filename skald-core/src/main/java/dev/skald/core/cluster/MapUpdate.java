@@ -14,10 +14,8 @@ public record MapUpdate(List<NodeSpec> nodes, List<ShardSpec> shards) {
   }
 
   public Output writeTo(Output out) {
-    out.varint(nodes.size());
-    nodes.forEach(node -> node.writeTo(out));
-    out.varint(shards.size());
-    shards.forEach(shard -> shard.writeTo(out));
+    out.list(nodes, node -> node.writeTo(out));
+    out.list(shards, shard -> shard.writeTo(out));
     return out;
   }
 

@@ -51,8 +51,7 @@ public record ShardSpec(
   }
 
   public void writeTo(Output out) {
-    out.i32(id).i32(end).varint(nodes.size());
-    nodes.forEach(out::varint);
+    out.i32(id).i32(end).varints(nodes);
     out.fields(Fields.NONE.with(Field.SPLIT_CUT, cut));
     out.varint(slot).varint((long) epoch - GUESS).varint(generation);
   }

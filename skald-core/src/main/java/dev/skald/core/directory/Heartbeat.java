@@ -51,16 +51,12 @@ record Heartbeat(
 
   byte[] toFrame() {
     Output out = Frames.start(Frames.Kind.HEARTBEAT, Directory.SHARD, 128);
-    out.varint(version).varint(run).varint(led.size());
-    led.forEach(shard -> shard.writeTo(out));
-    out.varint(loads.size());
-    loads.forEach(out::varint);
-    out.varint(peers.size());
-    peers.forEach(out::varint);
+    out.varint(version).varint(run).list(led, shard -> shard.writeTo(out));
+    out.varints(loads);
+    out.varints(peers);
     build.writeTo(out);
     if (stamp != null) {
-      stamp.writeTo(out).varint(groups.size());
-      groups.forEach(group -> group.writeTo(out));
+      stamp.writeTo(out).list(groups, group -> group.writeTo(out));
       out.varint(retentionMillis);
       if (vitals.length > 0 || pace != null) {
         out.bytes(vitals);

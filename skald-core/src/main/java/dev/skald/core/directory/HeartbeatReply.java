@@ -41,8 +41,7 @@ record HeartbeatReply(
     Output out = Frames.start(Frames.Kind.HEARTBEAT_REPLY, Directory.SHARD, 64);
     update
         .writeTo(out.varint(leader + 1L).varint(after).varint(upTo).varint(vouchedRun))
-        .varint(orders.size());
-    orders.forEach(order -> order.writeTo(out));
+        .list(orders, order -> order.writeTo(out));
     builds.writeTo(out);
     return (stamp == null ? out : stamp.writeTo(out)).toBytes();
   }

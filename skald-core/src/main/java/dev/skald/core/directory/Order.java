@@ -16,8 +16,7 @@ public record Order(int shard, int epoch, List<Integer> nodes) {
   }
 
   void writeTo(Output out) {
-    out.i32(shard).varint(epoch).varint(nodes.size());
-    nodes.forEach(out::varint);
+    out.i32(shard).varint(epoch).varints(nodes);
   }
 
   public boolean splits() {

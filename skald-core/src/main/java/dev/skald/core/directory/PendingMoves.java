@@ -37,14 +37,12 @@ record PendingMoves(List<List<Integer>> copysets, Map<Integer, List<Integer>> de
 
   @Override
   public void writeTo(Output out) {
-    out.varint(copysets.size());
-    copysets.forEach(copyset -> write(copyset, out));
+    out.list(copysets, copyset -> write(copyset, out));
     out.varint(destinations.size());
     destinations.forEach((shard, nodes) -> write(nodes, out.i32(shard)));
   }
 
   private static void write(List<Integer> nodes, Output out) {
-    out.varint(nodes.size());
-    nodes.forEach(out::varint);
+    out.varints(nodes);
   }
 }

@@ -79,8 +79,7 @@ public final class Postings {
       if (!terms.stream().allMatch(Term::isPlain)) {
         out.fields(Fields.NONE.with(Field.INDEX_TERMS, terms, Posted::writeDetails));
       }
-      out.varint(terms.size());
-      terms.forEach(term -> term.writeTo(out));
+      out.list(terms, term -> term.writeTo(out));
       out.i64(dueAt).varint(failures);
     }
   }

@@ -35,8 +35,7 @@ final class Provenance {
 
     @Override
     public void writeTo(Output out) {
-      out.varint(all.size());
-      all.forEach(each -> out.varint(each.firstBatch).i64(each.mark));
+      out.list(all, each -> out.varint(each.firstBatch).i64(each.mark));
     }
   }
 

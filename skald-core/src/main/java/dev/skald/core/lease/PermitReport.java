@@ -63,8 +63,7 @@ public record PermitReport(
 
   Output writeTo(Output out) {
     out.i64(run).i64(sentAt).varint(received).varint(departed).varint(unused).varint(ended);
-    out.varint(ages.size());
-    ages.forEach(out::varint);
+    out.varints(ages);
     out.varint(wanted).varint(urgent).varint(spare);
     return timeoutMillis == 0 ? out : out.varint(timeoutMillis);
   }

@@ -67,8 +67,7 @@ sealed interface Beacon {
               .varint(ask.tripNanos());
       case Answer answer -> {
         out.u8(1).varint(answer.tick()).u8(answer.offer().ordinal()).varint(answer.delayNanos());
-        out.varint(answer.hosts().size());
-        answer.hosts().forEach(out::varint);
+        out.varints(answer.hosts());
       }
       case Lost lost -> out.u8(2).varint(lost.host());
       case Leads leads -> out.u8(3).varint(leads.host()).varint(leads.shard());

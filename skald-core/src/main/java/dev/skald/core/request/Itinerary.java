@@ -17,8 +17,7 @@ public record Itinerary(List<Integer> receivers, long build, int messages) {
   }
 
   public Output writeTo(Output out) {
-    out.varint(receivers.size());
-    receivers.forEach(out::i32);
+    out.list(receivers, out::i32);
     return out.i64(build).i32(messages);
   }
 

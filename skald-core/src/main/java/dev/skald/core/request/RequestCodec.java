@@ -222,8 +222,7 @@ public final class RequestCodec {
   }
 
   private static Output strings(List<String> all, Output out) {
-    out.varint(all.size());
-    all.forEach(out::string);
+    out.list(all, out::string);
     return out;
   }
 

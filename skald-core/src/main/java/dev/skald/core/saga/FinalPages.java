@@ -63,8 +63,7 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
   void writeTo(Output out) {
     out.varint(done).varint(left).varint(first);
     if (!stragglers.isEmpty()) {
-      out.varint(stragglers.size());
-      stragglers.forEach(home -> out.varint(home.index).varint(home.page).varint(home.place));
+      out.list(stragglers, home -> out.varint(home.index).varint(home.page).varint(home.place));
     }
   }
 

@@ -41,8 +41,7 @@ record SagaResult(byte[] stored, long typeHash, List<String> classes, boolean am
       out.varint(typeHash)
           .u8((ambiguous ? IS_AMBIGUOUS : 0) | (classes.isEmpty() ? 0 : HAS_CLASSES));
       if (!classes.isEmpty()) {
-        out.varint(classes.size());
-        classes.forEach(out::string);
+        out.list(classes, out::string);
       }
     }
   }

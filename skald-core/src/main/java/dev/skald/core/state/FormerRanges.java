@@ -54,7 +54,6 @@ public record FormerRanges(List<Range> all) implements Row {
 
   @Override
   public void writeTo(Output out) {
-    out.varint(all.size());
-    all.forEach(range -> out.varint(range.batch).i32(range.from).i32(range.to));
+    out.list(all, range -> out.varint(range.batch).i32(range.from).i32(range.to));
   }
 }

@@ -17,8 +17,7 @@ public record HashRanges(List<Integer> bounds) implements Row {
 
   @Override
   public void writeTo(Output out) {
-    out.varint(bounds.size());
-    bounds.forEach(out::i32);
+    out.list(bounds, out::i32);
   }
 
   /** A hash is covered if an odd number of bounds lie on either side of it. */

@@ -56,8 +56,7 @@ public record Placement(ShardSpec spec, int floor, List<Long> founders) implemen
   public void writeTo(Output out) {
     spec.writeTo(out);
     if (floor > 0) {
-      out.varint(floor).varint(founders.size());
-      founders.forEach(out::i64);
+      out.varint(floor).list(founders, out::i64);
     }
   }
 }

@@ -55,8 +55,7 @@ public final class EventLedger {
 
     @Override
     public void writeTo(Output out) {
-      out.varint(all.size());
-      all.forEach(sequence -> sequence.writeTo(out));
+      out.list(all, sequence -> sequence.writeTo(out));
     }
   }
 

@@ -152,8 +152,7 @@ public final class IndexModel {
     }
     for (Filter filter : filters) {
       out.string(filter.field.name).string(filter.comparison.name());
-      out.bool(false).varint(filter.operands.size());
-      filter.operands.forEach(out::string);
+      out.bool(false).list(filter.operands, out::string);
     }
     if (!isPlain()) {
       out.string(declared.order()).bool(isCounted()).string(declared.summed());

@@ -3,7 +3,9 @@ package dev.skald.model.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** A growing buffer that {@link Input} reads back. Fixed-width numbers sort as their bytes do. */
 public final class Output {
@@ -132,6 +134,18 @@ public final class Output {
     bytes[size] = (byte) length;
     size += length + 1;
     return this;
+  }
+
+  /** What {@link Input#list} reads. {@code writer} adds each item to this buffer. */
+  public <T> Output list(Collection<T> items, Consumer<? super T> writer) {
+    varint(items.size());
+    items.forEach(writer);
+    return this;
+  }
+
+  /** A list of whole numbers, none of which is negative. */
+  public Output varints(Collection<? extends Number> values) {
+    return list(values, value -> varint(value.longValue()));
   }
 
   /** The bytes alone. */

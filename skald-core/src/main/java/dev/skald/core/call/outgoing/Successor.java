@@ -81,8 +81,7 @@ public record Successor(String action, byte[] body, List<Long> names, Earlier ea
   }
 
   void writeTo(Output out) {
-    out.string(action).bytes(body).varint(names.size());
-    names.forEach(out::i64);
+    out.string(action).bytes(body).list(names, out::i64);
   }
 
   /** Its idempotency key. Services have seen such keys, so this must never change. */

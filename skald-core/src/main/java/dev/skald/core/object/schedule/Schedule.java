@@ -187,8 +187,7 @@ public record Schedule(
     }
     out.string(handler).bytes(body);
     if (!changes.isEmpty()) {
-      out.u8(HAS_CHANGES).varint(changes.size());
-      changes.forEach(change -> change.writeTo(out));
+      out.u8(HAS_CHANGES).list(changes, change -> change.writeTo(out));
     }
     out.raw(rule).varint(occurrence).varint(due).varint(failures);
     if (offset != null) {
