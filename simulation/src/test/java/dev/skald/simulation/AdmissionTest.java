@@ -156,7 +156,7 @@ class AdmissionTest {
   void callsAndReadsOfSagasAreRefusedApart() {
     Shop shop = new Shop(1, 4, 300, 1, app -> app.object("pest", new Pest(0, 0)));
     byte[] work = Json.write(new Pest.Work(1000, 1));
-    Shop.Stream calls = shop.stream(id -> Request.call("pest", id, "work", work, "")).rate(2000);
+    Shop.Stream calls = shop.stream(id -> Request.invoke("pest", id, "work", work, "")).rate(2000);
     Shop.Stream polls = shop.stream(id -> Request.inspect("checkout", id)).rate(100);
     Period period = shop.run(2);
     shop.run(1);
@@ -201,13 +201,13 @@ class AdmissionTest {
     shop.cluster.network().allowOvertaking();
     byte[] work = Json.write(new Pest.Work(500, 1));
     Shop.Stream singles =
-        shop.stream(id -> Request.call("pest", shop.anyKey(), "work", work, id)).rate(100);
+        shop.stream(id -> Request.invoke("pest", shop.anyKey(), "work", work, id)).rate(100);
     List<Response> bulk = new ArrayList<>();
     long from = shop.now();
     for (int tick = 0; tick < 400; tick++) {
       List<Request> batch = new ArrayList<>();
       for (int i = 0; i < 400; i++) {
-        batch.add(Request.call("pest", shop.anyKey(), "work", work, tick + "-" + i));
+        batch.add(Request.invoke("pest", shop.anyKey(), "work", work, tick + "-" + i));
       }
       shop.anyNode().submit(batch, bulk::addAll);
       shop.run(0.01);

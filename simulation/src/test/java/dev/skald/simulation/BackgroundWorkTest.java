@@ -191,7 +191,7 @@ public class BackgroundWorkTest {
   }
 
   private void tell(String desk, String handler, Record message) {
-    Request call = Request.call("desk", desk, handler, Json.write(message), "");
+    Request call = Request.invoke("desk", desk, handler, Json.write(message), "");
     assertThat(shop.ask(call).code()).isEqualTo(ResultCode.OK);
   }
 

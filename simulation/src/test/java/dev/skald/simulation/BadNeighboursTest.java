@@ -337,7 +337,7 @@ class BadNeighboursTest {
 
   private static Request call(String key, Record message, String idempotencyKey) {
     String handler = message.getClass().getSimpleName().toLowerCase(Locale.ROOT);
-    return Request.call("pest", key, handler, Json.write(message), idempotencyKey);
+    return Request.invoke("pest", key, handler, Json.write(message), idempotencyKey);
   }
 
   private static Request poke(String id, String key, long micros) {

@@ -162,7 +162,7 @@ public class BulkWorkTest {
   }
 
   private static Request call(String mill, String handler, Record message) {
-    return Request.call("mill", mill, handler, Json.write(message), "");
+    return Request.invoke("mill", mill, handler, Json.write(message), "");
   }
 
   private static Saga<Work, Void> waitingFor(String name, int seconds) {

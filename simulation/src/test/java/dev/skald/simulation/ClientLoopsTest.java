@@ -36,7 +36,7 @@ class ClientLoopsTest {
     Client client = new Client(cluster);
     for (int i = 0; i < WALLETS; i++) {
       client.askOk(
-          Request.call("wallet", "w" + i, "deposit", Json.write(Map.of("amount", 7)), "first"));
+          Request.invoke("wallet", "w" + i, "deposit", Json.write(Map.of("amount", 7)), "first"));
     }
 
     Snapshot backup = new Snapshot.Taker(cluster).take();

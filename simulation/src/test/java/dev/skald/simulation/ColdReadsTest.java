@@ -104,7 +104,7 @@ class ColdReadsTest {
     shop.cluster.nodes().forEach(node -> node.disk().setMissMicros(MISS_MICROS));
 
     for (int key = 0; key < sagas; key++) {
-      Request open = Request.call("gate", "k" + key, "open", Json.write(Map.of()), "once");
+      Request open = Request.invoke("gate", "k" + key, "open", Json.write(Map.of()), "once");
       shop.anyNode().submit(List.of(open), answers -> {});
       shop.time.runFor(3);
     }
@@ -177,7 +177,7 @@ class ColdReadsTest {
     shop.run(10);
   }
 
-  private static Request.Call deposit(String wallet, String key) {
-    return Request.call("wallet", wallet, "deposit", Json.write(Map.of("amount", 1)), key);
+  private static Request.Invoke deposit(String wallet, String key) {
+    return Request.invoke("wallet", wallet, "deposit", Json.write(Map.of("amount", 1)), key);
   }
 }

@@ -222,7 +222,7 @@ class ExpiryTest {
   }
 
   private static Request deposit(String key) {
-    return Request.call("wallet", "w", "deposit", Json.write(Map.of("amount", 1)), key);
+    return Request.invoke("wallet", "w", "deposit", Json.write(Map.of("amount", 1)), key);
   }
 
   private static long expiringRows(Node node) {

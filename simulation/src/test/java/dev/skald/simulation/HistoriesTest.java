@@ -159,7 +159,7 @@ class HistoriesTest {
           left.forEach(Node::start);
           stage.time.runFor(500); // Later than 2 s, it would be refused at once.
           Request call =
-              Request.call("stock", "s", "restock", Json.write(new Stock.Restock(1)), "k");
+              Request.invoke("stock", "s", "restock", Json.write(new Stock.Restock(1)), "k");
           List<Response> answers = new ArrayList<>();
           left.getFirst().submit(List.of(call), answers::addAll);
           stage.time.runFor(10);

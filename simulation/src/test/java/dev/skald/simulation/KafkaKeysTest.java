@@ -37,7 +37,7 @@ class KafkaKeysTest {
   void aRecordOfFormatFiveIsStillKnown(int otherKeys) {
     restartOn(Format.V6 - 1);
     for (int i = 0; i < otherKeys; i++) {
-      client.askOk(Request.call("customer", "c", "track", Json.write(Map.of("seq", 1)), "a" + i));
+      client.askOk(Request.invoke("customer", "c", "track", Json.write(Map.of("seq", 1)), "a" + i));
     }
     track(1, 'a');
     restartOn(Format.V6);
@@ -89,7 +89,7 @@ class KafkaKeysTest {
 
   private void send(int offset, char sink, String handler, Map<String, ?> body) {
     String key = "kafka:t:0:%d:5:%s:%s::call".formatted(offset, handler, (sink + "").repeat(16));
-    client.askOk(Request.call("customer", "c", handler, Json.write(body), key));
+    client.askOk(Request.invoke("customer", "c", handler, Json.write(body), key));
   }
 
   private long events() {

@@ -91,7 +91,7 @@ class LateRequestsTest {
         1,
         stage -> {
           List<Response> answers = new ArrayList<>();
-          Request unknown = Request.call("tape", "tape", "newer", Json.write(1), "k1");
+          Request unknown = Request.invoke("tape", "tape", "newer", Json.write(1), "k1");
           stage.leader(0).submit(List.of(unknown, append(2)), answers::addAll);
           stage.await(() -> !answers.isEmpty());
 
@@ -109,7 +109,7 @@ class LateRequestsTest {
                 .containsExactly(404));
   }
 
-  private static Request.Call append(int mark) {
+  private static Request.Invoke append(int mark) {
     return Client.call("tape", "tape", new Tape.Append(mark, false, Flaw.NONE, ""), "k" + mark);
   }
 

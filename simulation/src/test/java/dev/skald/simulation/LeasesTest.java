@@ -72,7 +72,7 @@ class LeasesTest {
       String job = "job" + submittedAt.size();
       submittedAt.put(job, shop.time.micros());
       Request call =
-          Request.call("job", job, "submit", Json.write(new Job.Submit(job, Kind.PRINT)), job);
+          Request.invoke("job", job, "submit", Json.write(new Job.Submit(job, Kind.PRINT)), job);
       shop.cluster
           .node(random.nextInt(shop.cluster.nodes().size()))
           .submit(

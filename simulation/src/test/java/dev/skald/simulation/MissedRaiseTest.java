@@ -106,7 +106,7 @@ class MissedRaiseTest {
   private void depositInEach() {
     for (int i = 0; i < WALLETS; i++) {
       client.askOk(
-          Request.call("wallet", "w" + i, "deposit", Json.write(Map.of("amount", 1)), "first"));
+          Request.invoke("wallet", "w" + i, "deposit", Json.write(Map.of("amount", 1)), "first"));
     }
   }
 

@@ -20,7 +20,7 @@ class PausedGatewayTest {
   private static final Layout FORGETFUL =
       new Layout(3, 1, 1, new Settings(Duration.ofSeconds(10), 4 << 10, 8));
   private static final Request KEYED =
-      Request.call("stock", "s", "restock", Json.write(new Stock.Restock(1)), "k");
+      Request.invoke("stock", "s", "restock", Json.write(new Stock.Restock(1)), "k");
 
   @Test
   void aRequestIsNotSentAgainOnceItsKeyMayBeForgotten() {
@@ -70,7 +70,7 @@ class PausedGatewayTest {
           Node node = stage.leader(0);
           List<Response> answers = new ArrayList<>();
           Request unkeyed =
-              Request.call("stock", "s", "restock", Json.write(new Stock.Restock(1)), "");
+              Request.invoke("stock", "s", "restock", Json.write(new Stock.Restock(1)), "");
           node.submit(List.of(unkeyed), answers::addAll);
           stage.time.afterMicros(200, node::pause);
           stage.time.runFor(4500);

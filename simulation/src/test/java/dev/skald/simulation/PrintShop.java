@@ -123,6 +123,6 @@ public final class PrintShop {
   void submit(String job, Kind kind) {
     cluster.ask(
         cluster.node(0),
-        Request.call("job", job, "submit", Json.write(new Job.Submit(job, kind)), job));
+        Request.invoke("job", job, "submit", Json.write(new Job.Submit(job, kind)), job));
   }
 }

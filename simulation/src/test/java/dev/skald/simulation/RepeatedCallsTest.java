@@ -1235,7 +1235,7 @@ class RepeatedCallsTest {
     answers(500);
     tell(1, true);
     pass(5);
-    cluster.ask(cluster.node(0), Request.call("clerk", "c", "dawdle", Json.write(Map.of()), ""));
+    cluster.ask(cluster.node(0), Request.invoke("clerk", "c", "dawdle", Json.write(Map.of()), ""));
     pass(30);
 
     assertThat(stalled().findValuesAsString("what")).singleElement().asString().startsWith("call");
@@ -1256,7 +1256,7 @@ class RepeatedCallsTest {
                   pass(15);
                   byte[] none = Json.write(Map.of());
                   cluster.ask(
-                      cluster.node(0), Request.call("clerk", lateClerk, "dawdle", none, ""));
+                      cluster.node(0), Request.invoke("clerk", lateClerk, "dawdle", none, ""));
                   pass(15);
                   statuses.add(resolve("clerk", "c", finding).status());
                   return "done";
@@ -1273,7 +1273,7 @@ class RepeatedCallsTest {
     answers(500);
     tell(1, true);
     pass(5);
-    cluster.ask(cluster.node(0), Request.call("clerk", "c", "freeze", Json.write(Map.of()), ""));
+    cluster.ask(cluster.node(0), Request.invoke("clerk", "c", "freeze", Json.write(Map.of()), ""));
     pass(5);
     assertThat(stalled().findValuesAsString("what")).contains("handler");
 
@@ -1314,8 +1314,9 @@ class RepeatedCallsTest {
     byte[] sale = Json.write(new Sale(true, timeout));
     client.askOk(new Request.Start(new Address("sale", "s"), sale, 0, TRACE, ""));
     pass(70);
-    Request.Call tell = client.call("clerk", "c", new Clerk.Tell(0, false));
-    client.askOk(new Request.Call(tell.address(), tell.handler(), tell.body(), "k", "", TRACE, ""));
+    Request.Invoke tell = client.call("clerk", "c", new Clerk.Tell(0, false));
+    client.askOk(
+        new Request.Invoke(tell.address(), tell.handler(), tell.body(), "k", "", TRACE, ""));
     pass(1);
 
     assertThat(seen).hasSize(3).allMatch(sent -> sent.header("traceparent").get().equals(TRACE));

@@ -198,7 +198,7 @@ class RouterTierTest {
     cluster.node(HOST).setCosts(Machines.MEASURED.costs);
     String key = keyAt("customer", HOST);
     Request call =
-        Request.call("customer", key, "track", Json.write(new Customer.Track(1, null)), "");
+        Request.invoke("customer", key, "track", Json.write(new Customer.Track(1, null)), "");
     List<Long> waits = new ArrayList<>();
     for (int at = 0; at < 2000; at++) {
       long began = time.micros() + 1000L * at;
@@ -268,7 +268,7 @@ class RouterTierTest {
   void aCallWithNoKeyNeverRunsTwiceWhileRoutersFail() {
     String key = keyAt("customer", HOST);
     Request call =
-        Request.call("customer", key, "track", Json.write(new Customer.Track(1, null)), "");
+        Request.invoke("customer", key, "track", Json.write(new Customer.Track(1, null)), "");
     List<Response> answers = new ArrayList<>();
     for (int i = 0; i < 600; i++) {
       time.afterMillis(

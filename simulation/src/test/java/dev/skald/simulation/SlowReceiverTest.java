@@ -138,7 +138,7 @@ class SlowReceiverTest {
   }
 
   private void call(String type, String key, String handler, Record message) {
-    assertThat(shop.ask(Request.call(type, key, handler, Json.write(message), "")).status())
+    assertThat(shop.ask(Request.invoke(type, key, handler, Json.write(message), "")).status())
         .isEqualTo(200);
   }
 }

@@ -18,7 +18,7 @@ record LoopCore(Reactor loop, Worker worker) implements Core {
   }
 
   @Override
-  public boolean refusesBatch(List<Request.Call> first) {
+  public boolean refusesBatch(List<Request.Invoke> first) {
     return worker.refusesBatch(first);
   }
 }

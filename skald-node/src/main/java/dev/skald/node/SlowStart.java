@@ -92,7 +92,7 @@ final class SlowStart implements Core {
   }
 
   @Override
-  public boolean refusesBatch(List<Request.Call> first) {
+  public boolean refusesBatch(List<Request.Invoke> first) {
     return core.refusesBatch(first);
   }
 }

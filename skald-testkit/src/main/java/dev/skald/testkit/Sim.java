@@ -469,7 +469,7 @@ public final class Sim {
   private byte[] handle(Message<?> message, String key) throws Refusal {
     Handler handler = find(catalog -> catalog.handlerOf(message));
     Request request =
-        Request.call(
+        Request.invoke(
             handler.owner(),
             key,
             handler.name(),

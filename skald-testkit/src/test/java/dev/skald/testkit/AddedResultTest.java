@@ -313,7 +313,7 @@ class AddedResultTest {
   void theHistoryOfFormat4ShowsWhatHadNoResult() {
     Schema history = Schema.empty().union(schemaOf(false));
     history.values().keySet().removeIf(what -> what.startsWith("the duties of "));
-    Schema read = Schema.readHistory(Json.write(history));
+    Schema read = Schema.readAllWritten(Json.write(history));
 
     assertThat(read.commandsUnreadableBy(schemaOf(false))).isEmpty();
     assertThat(read.commandsUnreadableBy(schemaOf(true))).hasSize(2);

@@ -162,11 +162,11 @@ class ChangedSchedulesTest {
   }
 
   private Response bill(String lease) {
-    return ask(Request.call("lease", lease, "bill", Json.write(new Lease.Bill()), "k"));
+    return ask(Request.invoke("lease", lease, "bill", Json.write(new Lease.Bill()), "k"));
   }
 
   private void send(String handler, Event<Lease> event) {
-    assertThat(ask(Request.call("lease", "l", handler, Json.write(event), "")).status())
+    assertThat(ask(Request.invoke("lease", "l", handler, Json.write(event), "")).status())
         .isEqualTo(200);
   }
 

@@ -90,7 +90,7 @@ class EndedAttemptTest {
   void beginARetryOfAListedCall() {
     cluster.outside().serve("bank.test", any -> new CompletableFuture<>());
     cluster.time().runUntil(cluster::healthy, 60_000);
-    ask(Request.call("order", "o", "pay", Json.write(new Order.Pay()), ""));
+    ask(Request.invoke("order", "o", "pay", Json.write(new Order.Pay()), ""));
     cluster.time().runFor(600_000);
     key = stalled().findValue("call").asString();
     int before = stages.size();

@@ -215,7 +215,7 @@ final class Errands {
       return Request.start("order", id, Json.write(new Job(id, 0)), 0);
     }
     addEffectsOfRun(id, effects);
-    return Request.call("clerk", id, "run", Json.write(new Clerk.Run(id)), id);
+    return Request.invoke("clerk", id, "run", Json.write(new Clerk.Run(id)), id);
   }
 
   private static void addEffectsOfRun(String path, List<String> effects) {

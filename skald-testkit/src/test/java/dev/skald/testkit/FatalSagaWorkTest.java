@@ -219,7 +219,7 @@ class FatalSagaWorkTest {
     Response sold =
         cluster.ask(
             node,
-            Request.call("till", "t", "sell", Json.write(new Till.Sell(id, deliverable)), id));
+            Request.invoke("till", "t", "sell", Json.write(new Till.Sell(id, deliverable)), id));
     assertThat(sold.code().succeeded()).isTrue();
   }
 

@@ -287,7 +287,7 @@ class FatalWorkTest {
 
   private Response call(Object message, String handler) {
     return cluster.ask(
-        cluster.node(0), Request.call("album", "a", handler, Json.write(message), ""));
+        cluster.node(0), Request.invoke("album", "a", handler, Json.write(message), ""));
   }
 
   private List<String> stalled(String field) {

@@ -243,7 +243,7 @@ class HeldTurnsTest {
   }
 
   private static Request call(String key, String handler, Object message, String once) {
-    return Request.call("room", key, handler, Json.write(message), once);
+    return Request.invoke("room", key, handler, Json.write(message), once);
   }
 
   private void assertSettles(boolean undisturbed) {

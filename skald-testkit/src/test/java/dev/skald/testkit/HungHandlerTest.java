@@ -82,7 +82,7 @@ class HungHandlerTest {
     RUNS.set(0);
     cluster.time().runUntil(cluster::healthy, 60_000);
     byte[] order = Json.write(new Report.Order(delayMillis));
-    cluster.ask(cluster.node(0), Request.call("report", "r", "order", order, ""));
+    cluster.ask(cluster.node(0), Request.invoke("report", "r", "order", order, ""));
     cluster.time().runFor(20_000);
 
     assertThat(RUNS).hasValue(1);

@@ -125,7 +125,7 @@ class IndexPropertyTest {
     for (int i = 0; i < 6; i++) {
       byte[] body = Json.write(Map.of("n", random.ints(4, 0, 3).boxed().toList()));
       caller.expectSuccess(
-          Request.call("thing", "t" + random.nextInt(25), "put", body, "k" + random.nextLong()));
+          Request.invoke("thing", "t" + random.nextInt(25), "put", body, "k" + random.nextLong()));
     }
   }
 

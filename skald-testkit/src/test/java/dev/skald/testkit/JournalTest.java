@@ -98,7 +98,7 @@ class JournalTest {
       theirs = keys.put(new Address("diary", mine).checksum(), mine);
     }
     for (String key : List.of(theirs, theirs, mine, mine)) {
-      ask(Request.call("diary", key, "write", Bytes.EMPTY, ""));
+      ask(Request.invoke("diary", key, "write", Bytes.EMPTY, ""));
     }
     String genuine = ask(Request.journal("diary", theirs, "", 1)).path("next").asString();
 
@@ -133,7 +133,7 @@ class JournalTest {
   }
 
   private void call(String handler) {
-    ask(Request.call("diary", "d", handler, Bytes.EMPTY, ""));
+    ask(Request.invoke("diary", "d", handler, Bytes.EMPTY, ""));
   }
 
   private JsonNode page(String cursor, int limit) {

@@ -82,7 +82,7 @@ class KeptResultsTest {
   }
 
   private static Request call(String handler, String key) {
-    return Request.call("till", "a", handler, Json.write(Map.of()), key);
+    return Request.invoke("till", "a", handler, Json.write(Map.of()), key);
   }
 
   private static Request start(String type, String id) {
@@ -166,7 +166,7 @@ class KeptResultsTest {
     Saga<String, Bag> bag = mapped("bag", Bag::new).returning(Bag.class);
     App loose = MIGRATED.object("loose", new Loose()).saga(bag);
     List<Request> requests =
-        List.of(Request.call("loose", "a", "any", Json.write(Map.of()), "k"), start("bag", "b"));
+        List.of(Request.invoke("loose", "a", "any", Json.write(Map.of()), "k"), start("bag", "b"));
 
     for (Request request : requests) {
       Response first = askOn(loose, request);

@@ -88,7 +88,7 @@ class LargeAnswersTest {
     for (int i = 0; i < 200; i++) {
       for (String handler : handlers.split(" ", -1)) {
         String key = handler.endsWith("*") ? handler : "";
-        left.add(Request.call("doc", "d" + i, handler.replace("*", ""), Bytes.EMPTY, key));
+        left.add(Request.invoke("doc", "d" + i, handler.replace("*", ""), Bytes.EMPTY, key));
       }
     }
 
@@ -128,7 +128,7 @@ class LargeAnswersTest {
     five.time().runFor(10_000);
     List<Request> calls =
         IntStream.range(0, 200)
-            .<Request>mapToObj(i -> Request.call("doc", "d" + i, "take", Bytes.EMPTY, ""))
+            .<Request>mapToObj(i -> Request.invoke("doc", "d" + i, "take", Bytes.EMPTY, ""))
             .toList();
     Map<Boolean, List<Request>> byLoss =
         calls.stream()
@@ -145,7 +145,7 @@ class LargeAnswersTest {
     five.node(0).submit(batch, answers -> {});
     five.time().runFor(1000);
 
-    Request read = Request.call("doc", objectOf(sound), "read", Bytes.EMPTY, "");
+    Request read = Request.invoke("doc", objectOf(sound), "read", Bytes.EMPTY, "");
     assertThat(five.ask(five.node(0), read).body()).hasSize(2);
   }
 
@@ -156,7 +156,7 @@ class LargeAnswersTest {
     three.time().runUntil(three::healthy, 60_000);
     List<Request> batch =
         IntStream.range(0, 12)
-            .<Request>mapToObj(i -> Request.call("doc", "d" + i, "export", Bytes.EMPTY, ""))
+            .<Request>mapToObj(i -> Request.invoke("doc", "d" + i, "export", Bytes.EMPTY, ""))
             .toList();
     List<List<Response>> answered = new ArrayList<>();
     AtomicInteger mostHeld = new AtomicInteger();
@@ -211,7 +211,7 @@ class LargeAnswersTest {
   /** Calls without keys, on shards that the first node leads or on the others. */
   private static List<Request> callsLed(Cluster cluster, String handler, boolean byFirst) {
     return IntStream.range(0, 60)
-        .<Request>mapToObj(i -> Request.call("doc", "d" + i, handler, Bytes.EMPTY, ""))
+        .<Request>mapToObj(i -> Request.invoke("doc", "d" + i, handler, Bytes.EMPTY, ""))
         .filter(
             call ->
                 (cluster.node(0).host().leaderOf(cluster.topology().shardOf(call.hash()).id()) == 0)
@@ -220,14 +220,14 @@ class LargeAnswersTest {
   }
 
   private static String objectOf(Request call) {
-    return ((Request.Call) call).address().key();
+    return ((Request.Invoke) call).address().key();
   }
 
   @Test
   void aBatchOverManyShardsHoldsBoundedAnswersAndItsRepeatsGetTheRest() {
     List<Request> left =
         IntStream.range(0, 100)
-            .<Request>mapToObj(i -> Request.call("doc", "d" + i, "read", Bytes.EMPTY, ""))
+            .<Request>mapToObj(i -> Request.invoke("doc", "d" + i, "read", Bytes.EMPTY, ""))
             .toList();
 
     for (int attempt = 0; attempt < 3 && !left.isEmpty(); attempt++) {

@@ -113,7 +113,7 @@ class LargeCallsTest {
 
     cluster.ask(
         cluster.node(0),
-        Request.call("mailing", "m", "send", Json.write(new Mailing.Send(plain)), "k"));
+        Request.invoke("mailing", "m", "send", Json.write(new Mailing.Send(plain)), "k"));
     cluster.time().runFor(120_000);
 
     assertThat(mostOpen).isBetween(2, 5);

@@ -166,7 +166,7 @@ class LastBatchStormTest {
   }
 
   private static Request add() {
-    return Request.call("tally", "t", "add", Json.write(new Tally.Add()), "key");
+    return Request.invoke("tally", "t", "add", Json.write(new Tally.Add()), "key");
   }
 
   private static Request start(String id) {

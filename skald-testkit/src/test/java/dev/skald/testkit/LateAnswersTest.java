@@ -168,7 +168,7 @@ class LateAnswersTest {
   @Test
   void aReaderThatHangsCostsTheFormerLeaderOneThreadAndNotOneForEachCall() {
     HANGS.set(0);
-    handOverAfter(Request.call("shop", "s", "chargeAll", Json.write(new Shop.ChargeAll()), "k"))
+    handOverAfter(Request.invoke("shop", "s", "chargeAll", Json.write(new Shop.ChargeAll()), "k"))
         .complete(FakeResponse.status(UNREADABLE));
     time.runFor(60_000);
 

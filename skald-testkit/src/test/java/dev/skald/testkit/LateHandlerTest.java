@@ -81,6 +81,6 @@ class LateHandlerTest {
 
   private void order(boolean returns) {
     byte[] order = Json.write(new Report.Order(returns));
-    cluster.ask(cluster.node(0), Request.call("report", "r", "order", order, ""));
+    cluster.ask(cluster.node(0), Request.invoke("report", "r", "order", order, ""));
   }
 }

@@ -212,8 +212,8 @@ class LateRepeatsTest {
     Cluster cluster = new Cluster(app, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
     Node node = cluster.node(0);
     cluster.time().runUntil(cluster::healthy, 60_000);
-    Request first = Request.call("till", "t", "pay", Json.write(Map.of("amount", 5)), "k");
-    Request respelt = Request.call("till", "t", "pay", Json.write(Map.of("amount", "5")), "k");
+    Request first = Request.invoke("till", "t", "pay", Json.write(Map.of("amount", 5)), "k");
+    Request respelt = Request.invoke("till", "t", "pay", Json.write(Map.of("amount", "5")), "k");
     assertThat(cluster.ask(node, first).status()).isEqualTo(200);
 
     cluster.ask(node, new Request.Pause(0, Request.Pause.Verb.PAUSE, "till", "pay"));

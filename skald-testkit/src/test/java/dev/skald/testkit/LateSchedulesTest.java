@@ -471,7 +471,7 @@ class LateSchedulesTest {
     byte[] dearer = Json.write(new Plan.Reset("* * * * *", "b", false));
     int status = 429;
     for (int tries = 0; tries < 3 && status == 429; tries++) {
-      status = ask(Request.call("plan", "p", "reset", dearer, "")).status();
+      status = ask(Request.invoke("plan", "p", "reset", dearer, "")).status();
     }
 
     assertThat(status).isEqualTo(200);
@@ -482,7 +482,7 @@ class LateSchedulesTest {
   void aCronIsNotReplacedWhileItsLateOccurrenceIsPaused() {
     leavePaused("* * * * *", 120_000);
     Plan.Reset dearer = new Plan.Reset("* * * * *", "b", false);
-    assertThat(ask(Request.call("plan", "p", "reset", Json.write(dearer), "")).status())
+    assertThat(ask(Request.invoke("plan", "p", "reset", Json.write(dearer), "")).status())
         .isEqualTo(429);
 
     bills(Request.Pause.Verb.RESUME);
@@ -562,7 +562,7 @@ class LateSchedulesTest {
     send("meter", new Plan.Meter());
     bills(Request.Pause.Verb.PAUSE);
     cluster.time().runFor(5700);
-    assertThat(ask(Request.call("plan", "p", "meter", Json.write(new Plan.Meter()), "")).status())
+    assertThat(ask(Request.invoke("plan", "p", "meter", Json.write(new Plan.Meter()), "")).status())
         .isEqualTo(429);
 
     bills(Request.Pause.Verb.RESUME);
@@ -904,13 +904,13 @@ class LateSchedulesTest {
   }
 
   private void send(String handler, Event<Plan> event, String plan) {
-    assertThat(ask(Request.call("plan", plan, handler, Json.write(event), "")).status())
+    assertThat(ask(Request.invoke("plan", plan, handler, Json.write(event), "")).status())
         .isEqualTo(200);
   }
 
   /** The reason for the 429 that the call must get. */
   private String refusalOf(String handler, Event<Plan> event) {
-    Response answer = ask(Request.call("plan", "p", handler, Json.write(event), ""));
+    Response answer = ask(Request.invoke("plan", "p", handler, Json.write(event), ""));
     assertThat(answer.status()).isEqualTo(429);
     return new String(answer.body(), UTF_8);
   }

@@ -390,7 +390,7 @@ class LostPaymentsTest {
   }
 
   private void tell(String handler, Event<Member> event) {
-    ask(Request.call("member", "ada", handler, Json.write(event), ""));
+    ask(Request.invoke("member", "ada", handler, Json.write(event), ""));
   }
 
   private void assertSecondChargeWaits() {

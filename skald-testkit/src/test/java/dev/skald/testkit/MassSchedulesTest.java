@@ -243,7 +243,7 @@ class MassSchedulesTest {
   }
 
   private void call(String handler, Event<Bell> event) {
-    assertThat(ask(Request.call("bell", "own", handler, Json.write(event), "")).status())
+    assertThat(ask(Request.invoke("bell", "own", handler, Json.write(event), "")).status())
         .isEqualTo(200);
   }
 

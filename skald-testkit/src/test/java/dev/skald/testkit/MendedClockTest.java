@@ -30,7 +30,7 @@ class MendedClockTest {
     Node slow = cluster.node(slowIndex);
     cluster.time().runUntil(cluster::healthy, 60_000);
     byte[] every = Json.write(new Meter.Every(Duration.ofSeconds(1), Duration.ZERO));
-    assertThat(cluster.ask(slow, Request.call("meter", "m", "every", every, "k")).status())
+    assertThat(cluster.ask(slow, Request.invoke("meter", "m", "every", every, "k")).status())
         .isEqualTo(200);
     long start = cluster.time().trueMillis();
     slow.setClockError(-60_000);

@@ -76,7 +76,7 @@ class MessagesAcrossBuildsTest {
     Network.Trap parcels = cluster.network().trap(frame -> frame.kind() == Frames.Kind.PARCEL);
     for (int i = 0; i < 10; i++) {
       caller.expectSuccess(
-          Request.call("till", "a", "pay", Json.write(new Till.Pay("b" + i, 1)), "k" + i));
+          Request.invoke("till", "a", "pay", Json.write(new Till.Pay("b" + i, 1)), "k" + i));
     }
     Deployment deployment = new Deployment(cluster, caller, AFTER);
     Runnable check = () -> deployment.check(new Catalog(AFTER).manifest(), false);

@@ -180,7 +180,7 @@ class MistakesTest {
 
   private Response make(Mistake mistake, int number) {
     return ask(
-        Request.call("clumsy", "c", "make", Json.write(new Clumsy.Make(mistake, number)), ""));
+        Request.invoke("clumsy", "c", "make", Json.write(new Clumsy.Make(mistake, number)), ""));
   }
 
   private JsonNode stalled() {

@@ -76,7 +76,8 @@ class OutOfMemoryTest {
 
   private static void order(Cluster cluster, String key) {
     cluster.ask(
-        cluster.node(0), Request.call("report", key, "order", Json.write(new Report.Order()), ""));
+        cluster.node(0),
+        Request.invoke("report", key, "order", Json.write(new Report.Order()), ""));
     cluster.time().runFor(1500);
   }
 

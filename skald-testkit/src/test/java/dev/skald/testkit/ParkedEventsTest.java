@@ -204,7 +204,7 @@ class ParkedEventsTest {
   void aParkedCallbackHoldsUpNoStepOfItsSaga() {
     cluster.ask(cluster.node(0), Request.start("rebuild", "r", Json.write(2), 0));
     ask(new Request.Pause(0, Request.Pause.Verb.PAUSE, "show", "approved"));
-    ask(Request.call("show", "gala", "approve", Json.write(new Show.Approve()), ""));
+    ask(Request.invoke("show", "gala", "approve", Json.write(new Show.Approve()), ""));
     cluster.time().runFor(300_000);
 
     assertThat(ask(Request.inspect("rebuild", "r")).path("status").asString())
@@ -239,7 +239,7 @@ class ParkedEventsTest {
   }
 
   private void invite(String who) {
-    ask(Request.call("show", "host", "invite", Json.write(new Show.Invite(who)), ""));
+    ask(Request.invoke("show", "host", "invite", Json.write(new Show.Invite(who)), ""));
     cluster.time().runFor(2000);
   }
 
@@ -253,7 +253,7 @@ class ParkedEventsTest {
   }
 
   private void askForSeats(String who, int times) {
-    ask(Request.call("show", who, "ask", Json.write(new Show.Ask(times)), ""));
+    ask(Request.invoke("show", who, "ask", Json.write(new Show.Ask(times)), ""));
     cluster.time().runFor(2000);
   }
 

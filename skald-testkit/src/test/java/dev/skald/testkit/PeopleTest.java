@@ -288,7 +288,7 @@ class PeopleTest {
     }
 
     void call(String key, String handler, Object message) {
-      assertThat(ask(Request.call("desk", key, handler, Json.write(message), "")).status())
+      assertThat(ask(Request.invoke("desk", key, handler, Json.write(message), "")).status())
           .isEqualTo(200);
     }
 

@@ -63,7 +63,7 @@ class QuarantinedReadsTest {
   }
 
   private void issue(String name) {
-    ask(Request.call("card", "a", "issue", Json.write(new Card.Issue(name)), ""));
+    ask(Request.invoke("card", "a", "issue", Json.write(new Card.Issue(name)), ""));
   }
 
   private String entries() {

@@ -109,12 +109,12 @@ class RefusedOrderTest {
   }
 
   private void post(List<String> letters, boolean burnFirst) {
-    ask(Request.call("box", "sender", "post", Json.write(new Box.Post(letters, burnFirst)), ""));
+    ask(Request.invoke("box", "sender", "post", Json.write(new Box.Post(letters, burnFirst)), ""));
     cluster.time().runFor(2000);
   }
 
   private JsonNode openAndRetry() {
-    ask(Request.call("box", "box", "open", Json.write(new Box.Open()), ""));
+    ask(Request.invoke("box", "box", "open", Json.write(new Box.Open()), ""));
     return ask(Request.retry("box", "box"));
   }
 

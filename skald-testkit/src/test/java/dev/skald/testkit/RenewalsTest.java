@@ -189,7 +189,7 @@ class RenewalsTest {
     for (int batch = 0; batch < 4; batch++) {
       List<Request> calls = new ArrayList<>();
       for (int i = 0; i < 1000; i++) {
-        calls.add(Request.call("session", batch + "-" + i / 10, "renew", flush, ""));
+        calls.add(Request.invoke("session", batch + "-" + i / 10, "renew", flush, ""));
       }
       submit(calls);
     }
@@ -206,7 +206,7 @@ class RenewalsTest {
     cluster.node(dead).crash();
     through.setClockError(error);
     cluster.time().runFor(5000);
-    Request look = Request.call("session", "s", "look", Json.write(new Session.Look()), "");
+    Request look = Request.invoke("session", "s", "look", Json.write(new Session.Look()), "");
     for (int pause = 900; pause < 1300; pause += 20) {
       assertThat(cluster.ask(through, renewal(1000, false)).status()).isEqualTo(200);
       cluster.time().runFor(pause);
@@ -285,14 +285,15 @@ class RenewalsTest {
       case "call" -> List.of(renewal(MILLIS, false));
       case "batch" -> Collections.nCopies(3, renewal(MILLIS, false));
       case "event" ->
-          List.of(Request.call("session", "r", "relay", Json.write(new Session.Relay()), ""));
+          List.of(Request.invoke("session", "r", "relay", Json.write(new Session.Relay()), ""));
       default ->
           List.of(Request.start("visit", "v" + number, Json.write(sender.equals("undo")), 5000));
     };
   }
 
   private static Request renewal(int millis, boolean recurs) {
-    return Request.call("session", "s", "renew", Json.write(new Session.Renew(millis, recurs)), "");
+    return Request.invoke(
+        "session", "s", "renew", Json.write(new Session.Renew(millis, recurs)), "");
   }
 
   private void submit(List<Request> requests) {

@@ -20,11 +20,11 @@ class RepeatAfterRollbackTest {
 
   @Test
   void aCallGetsItsFirstAnswerThoughItsHandlerOrTypeIsGone() {
-    Request bonus = Request.call("card", "c", "bonus", Json.write(new V2.Card.Bonus()), "k");
+    Request bonus = Request.invoke("card", "c", "bonus", Json.write(new V2.Card.Bonus()), "k");
     assertThat(ask(bonus)).isEqualTo(200);
     install(V1.app());
     assertThat(ask(bonus)).isEqualTo(200);
-    assertThat(ask(Request.call("card", "c", "bonus", bonus.body(), "new"))).isIn(404, 429, 503);
+    assertThat(ask(Request.invoke("card", "c", "bonus", bonus.body(), "new"))).isIn(404, 429, 503);
     install(App.named("shop").object("other", new V1.Card(0)));
     assertThat(ask(bonus)).isEqualTo(200);
   }

@@ -95,7 +95,7 @@ class RepeatedCommandsTest {
   void stallACallAndAMessage() {
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(3000);
-    ask(Request.call("seller", "ada", "payout", Json.write(new Seller.Payout()), "k"));
+    ask(Request.invoke("seller", "ada", "payout", Json.write(new Seller.Payout()), "k"));
     assertThat(attempts).hasValue(1);
   }
 
@@ -117,7 +117,7 @@ class RepeatedCommandsTest {
   void aCopyFinishesARetryWhoseLeaderDiedBetweenItsBatches() {
     int calls = 200;
     while (attempts.get() < calls) {
-      ask(Request.call("seller", "ada", "payAtLength", Json.write(new Seller.PayAtLength()), ""));
+      ask(Request.invoke("seller", "ada", "payAtLength", Json.write(new Seller.PayAtLength()), ""));
     }
     List<Response> answers = new ArrayList<>();
     for (int copies = 0; copies < 2; copies++) {

@@ -70,7 +70,7 @@ class ResolvedResultTest {
   void aZeroKeepsItsSign() {
     Address gauge = new Address("gauge", "g");
     cluster.time().runUntil(cluster::healthy, 60_000);
-    ask(Request.call("gauge", "g", "refresh", Json.write(new Gauge.Refresh()), ""));
+    ask(Request.invoke("gauge", "g", "refresh", Json.write(new Gauge.Refresh()), ""));
     String call = Json.tree(ask(new Request.ListStalled(0, "", 10))).findValue("call").asString();
 
     ask(new Request.Resolve(gauge, call, "{\"applied\":true,\"result\":-0.0}".getBytes(UTF_8)));

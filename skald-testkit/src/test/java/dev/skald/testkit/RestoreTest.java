@@ -564,11 +564,11 @@ class RestoreTest {
   }
 
   private void press(String key) {
-    ask(Request.call("door", "front", "press", Json.write(new Door.Press(key)), key));
+    ask(Request.invoke("door", "front", "press", Json.write(new Door.Press(key)), key));
   }
 
   private void write() {
-    ask(Request.call("door", "front", "write", Json.write(new Door.Write()), ""));
+    ask(Request.invoke("door", "front", "write", Json.write(new Door.Write()), ""));
   }
 
   private void pass(Duration duration) {
@@ -631,11 +631,12 @@ class RestoreTest {
   @Test
   void andFromASagasCallbackThoughItsStarterHadNoKey() throws IOException {
     assertRepeatKeepsKeys(
-        2, () -> ask(Request.call("door", "front", "visit", Json.write(new Door.Visit("g")), "")));
+        2,
+        () -> ask(Request.invoke("door", "front", "visit", Json.write(new Door.Visit("g")), "")));
   }
 
   private void tell(String handler, String key) {
-    ask(Request.call("door", "front", handler, Json.write(Map.of()), key));
+    ask(Request.invoke("door", "front", handler, Json.write(Map.of()), key));
   }
 
   private void assertRepeatKeepsKeys(int calls, Runnable request) throws IOException {
@@ -677,7 +678,7 @@ class RestoreTest {
 
   @Test
   void aHandlersCallsKeepTheirKeysThoughTheRepeatsSetIsInAnotherOrder() throws IOException {
-    assertEachItemKeepsItsKey(body -> Request.call("door", "front", "deliver", body, "k"));
+    assertEachItemKeepsItsKey(body -> Request.invoke("door", "front", "deliver", body, "k"));
   }
 
   @Test
@@ -799,7 +800,7 @@ class RestoreTest {
   void norThatOfTheCallbackOfACancelThatWasWaitingInTheBackup() throws IOException {
     keyLifetime = Duration.ofHours(1);
     String door = doorCutOffFrom(new Address("buy", "ordered"));
-    ask(Request.call("door", door, "quit", Json.write(new Door.Quit()), "k"));
+    ask(Request.invoke("door", door, "quit", Json.write(new Door.Quit()), "k"));
     Snapshot backup = backUp();
     assertThat(keys).isEmpty();
     parcelsAreLost = false;
@@ -816,7 +817,7 @@ class RestoreTest {
   @Test
   void aRestoreNoticesThatABuildLacksTheHandlerOfAMessageInAnOutbox() throws IOException {
     String door = doorCutOffFrom(new Address("door", "back"));
-    ask(Request.call("door", door, "forward", Json.write(new Door.Forward("back")), ""));
+    ask(Request.invoke("door", door, "forward", Json.write(new Door.Forward("back")), ""));
     restore(backUp(), Duration.ZERO);
     ShardSpec shard = cluster.topology().shardOf(new Address("door", door).hash());
     cluster.node(0).crash();
@@ -966,7 +967,7 @@ class RestoreTest {
     int presses = 400; // Their calls take the release several ticks.
     for (int i = 0; i < presses; i++) {
       byte[] press = Json.write(new Door.Press("p" + i));
-      cluster.ask(cluster.node(0), Request.call("door", "d" + i, "press", press, "k"));
+      cluster.ask(cluster.node(0), Request.invoke("door", "d" + i, "press", press, "k"));
     }
     cluster.time().runFor(5000);
     assertThat(keys).isEmpty();
@@ -1120,7 +1121,7 @@ class RestoreTest {
   }
 
   private void echoIn(String door, int seconds) {
-    ask(Request.call("door", door, "echoIn", Json.write(new Door.EchoIn(seconds)), ""));
+    ask(Request.invoke("door", door, "echoIn", Json.write(new Door.EchoIn(seconds)), ""));
   }
 
   @Test
@@ -1371,7 +1372,7 @@ class RestoreTest {
   }
 
   private void visit(String guest) {
-    ask(Request.call("door", "front", "visit", Json.write(new Door.Visit(guest)), guest));
+    ask(Request.invoke("door", "front", "visit", Json.write(new Door.Visit(guest)), guest));
   }
 
   @Test

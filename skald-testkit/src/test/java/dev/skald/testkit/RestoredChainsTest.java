@@ -425,7 +425,7 @@ class RestoredChainsTest {
     long now = cluster.time().trueMillis();
     // One of these is the time of the turn.
     List<Long> times = LongStream.range(now - 200, now + 200).boxed().toList();
-    Request choose = Request.call("shop", "s", "choose", Json.write(new Shop.Choose(times)), "k");
+    Request choose = Request.invoke("shop", "s", "choose", Json.write(new Shop.Choose(times)), "k");
     ask(choose);
     List<String> before = List.copyOf(keys);
     restoreAndRelease(backup, Duration.ofMinutes(1));
@@ -540,7 +540,7 @@ class RestoredChainsTest {
   }
 
   private void tell(String handler, String key) {
-    ask(Request.call("shop", "s", handler, Json.write(Map.of()), key));
+    ask(Request.invoke("shop", "s", handler, Json.write(Map.of()), key));
   }
 
   private void pass(Duration duration) {

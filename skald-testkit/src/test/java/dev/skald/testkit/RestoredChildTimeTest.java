@@ -141,7 +141,7 @@ class RestoredChildTimeTest {
     cluster.time().runFor(600_000); // A release gives sagas some minutes more.
     ask(cluster, Request.start("trip", "t", Json.write("g"), 0));
     cluster.time().runFor(8000);
-    ask(cluster, Request.call("gate", "g", "open", Json.write(new Gate.Open()), ""));
+    ask(cluster, Request.invoke("gate", "g", "open", Json.write(new Gate.Open()), ""));
     cluster.time().runFor(bankLagMillis);
     bank.answer.complete("ok");
     cluster.time().runFor(30_000);

@@ -73,7 +73,7 @@ class ResumedHandlerTest {
     cluster
         .node(0)
         .submit(
-            List.of(Request.call("door", "stuck", "open", Json.write(new Door.Open(true)), "k")),
+            List.of(Request.invoke("door", "stuck", "open", Json.write(new Door.Open(true)), "k")),
             answers -> {});
     cluster.time().runFor(20);
     long began = cluster.time().micros();
@@ -96,6 +96,7 @@ class ResumedHandlerTest {
 
   private Response open(String door, boolean stuck) {
     return cluster.ask(
-        cluster.node(0), Request.call("door", door, "open", Json.write(new Door.Open(stuck)), "k"));
+        cluster.node(0),
+        Request.invoke("door", door, "open", Json.write(new Door.Open(stuck)), "k"));
   }
 }

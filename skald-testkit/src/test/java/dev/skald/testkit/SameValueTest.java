@@ -128,7 +128,7 @@ class SameValueTest {
   }
 
   private Response call(String body) {
-    return ask(Request.call("till", "t", "pay", json(body), "key"));
+    return ask(Request.invoke("till", "t", "pay", json(body), "key"));
   }
 
   private Response startOrder(String body) {
@@ -187,7 +187,7 @@ class SameValueTest {
     call(FIRST);
     byte[] large = json("{'tags':[],'lines':[],'note':'" + "x".repeat(900_000) + "'}");
     for (int i = 0; i < 12; i++) {
-      ask(Request.call("till", "t", "pay", large, ""));
+      ask(Request.invoke("till", "t", "pay", large, ""));
     }
     assertThat(call("{'tags':[['c'],['a','b']],'lines':[1,2]}").status()).isEqualTo(200);
   }
@@ -206,7 +206,7 @@ class SameValueTest {
 
   private int file(String... receipts) {
     byte[] body = json("{'receipts':[" + String.join(",", receipts) + "]}");
-    return ask(Request.call("till", "t", "file", body, "key")).status();
+    return ask(Request.invoke("till", "t", "file", body, "key")).status();
   }
 
   public record Longer(
@@ -246,8 +246,8 @@ class SameValueTest {
 
   @Test
   void halfACharacterDoesNotNameTheCallWhoseKeyIsAQuestionMark() {
-    ask(Request.call("till", "t", "pay", json(FIRST), "?"));
-    Request next = Request.call("till", "t", "pay", json(FIRST), "next").following("\uD800");
+    ask(Request.invoke("till", "t", "pay", json(FIRST), "?"));
+    Request next = Request.invoke("till", "t", "pay", json(FIRST), "next").following("\uD800");
     assertThat(ask(next).status()).isEqualTo(400);
   }
 
@@ -266,7 +266,7 @@ class SameValueTest {
   @Test
   void orOnceItsJournalEntryHasExpired() {
     Function<String, Integer> pay =
-        body -> ask(Request.call("brief", "t", "pay", json(body), "key")).status();
+        body -> ask(Request.invoke("brief", "t", "pay", json(body), "key")).status();
     assertThat(pay.apply(FIRST)).isEqualTo(200);
     new Pace(cluster).advance(Duration.ofHours(1));
 

@@ -77,7 +77,7 @@ class SchedulesTest {
   }
 
   private Response send(String handler, Event<Meter> event) {
-    return ask(Request.call("meter", "m", handler, Json.write(event), ""));
+    return ask(Request.invoke("meter", "m", handler, Json.write(event), ""));
   }
 
   /** Returns when the schedule was set. */
@@ -155,7 +155,7 @@ class SchedulesTest {
 
     long sentAt = cluster.time().trueMillis();
     byte[] burst = Json.write(new Meter.Burst(Instant.ofEpochMilli(sentAt + 200)));
-    assertThat(ask(Request.call("meter", "other", "burst", burst, "")).status()).isEqualTo(200);
+    assertThat(ask(Request.invoke("meter", "other", "burst", burst, "")).status()).isEqualTo(200);
     assertThat(cluster.time().trueMillis() - sentAt).isLessThan(100);
 
     assertThat(ticksAt(sentAt + 600)).isBetween(1000, 10_000);
@@ -167,7 +167,7 @@ class SchedulesTest {
   private void burstAt(long millis) {
     byte[] burst = Json.write(new Meter.Burst(Instant.ofEpochMilli(millis)));
     for (int i = 0; i < 200; i++) {
-      assertThat(ask(Request.call("meter", "b" + i, "burst", burst, "")).status()).isEqualTo(200);
+      assertThat(ask(Request.invoke("meter", "b" + i, "burst", burst, "")).status()).isEqualTo(200);
     }
     assertThat(cluster.time().trueMillis()).isLessThan(millis);
     cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));

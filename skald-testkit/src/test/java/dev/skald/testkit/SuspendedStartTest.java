@@ -202,7 +202,7 @@ class SuspendedStartTest {
   @ParameterizedTest
   @ValueSource(longs = {HOUR / 10, HOUR})
   void aKeyHasItsWholeRetentionThenToo(long suspendedMillis) {
-    Request add = Request.call("tally", "t", "add", Json.write(new Tally.Add()), "key");
+    Request add = Request.invoke("tally", "t", "add", Json.write(new Tally.Add()), "key");
     third.crash();
     Network.Trap loss = deafenLeader();
     leader.suspend(suspendedMillis);

@@ -97,7 +97,7 @@ class TimeInOutagesTest {
   private void send(String handler, Event<Meter> event) {
     assertThat(
             cluster
-                .ask(leader, Request.call("meter", "m", handler, Json.write(event), handler))
+                .ask(leader, Request.invoke("meter", "m", handler, Json.write(event), handler))
                 .status())
         .isEqualTo(200);
   }

@@ -109,7 +109,7 @@ class UnstartedHalfTest {
 
   private boolean write(String key) {
     byte[] body = Json.write(new Note.Write(key.repeat(500)));
-    return cluster.ask(cluster.node(0), Request.call("note", key, "write", body, "")).status()
+    return cluster.ask(cluster.node(0), Request.invoke("note", key, "write", body, "")).status()
         == 200;
   }
 }

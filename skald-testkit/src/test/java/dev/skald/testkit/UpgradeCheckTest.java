@@ -347,7 +347,7 @@ class UpgradeCheckTest {
         APPROVAL,
         id ->
             List.of(
-                Request.call(
+                Request.invoke(
                     "clerk", "of" + id, "approve", Json.write(new Clerk.Approve(id)), id)));
   }
 

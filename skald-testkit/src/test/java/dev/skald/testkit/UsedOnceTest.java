@@ -254,7 +254,7 @@ class UsedOnceTest {
     for (int i = 0; i < 2; i++) {
       cluster.ask(
           cluster.node(0),
-          Request.call("desk", "d", "order", Json.write(new Desk.Order("rent", false)), ""));
+          Request.invoke("desk", "d", "order", Json.write(new Desk.Order("rent", false)), ""));
     }
     cluster.time().runFor(1000);
     var listed = Json.tree(cluster.ask(cluster.node(0), new Request.ListStalled(0, "", 10)).body());

@@ -443,7 +443,7 @@ class WideFinalStagesTest {
     Node node = cluster.node(0);
     cluster.ask(node, Request.start("crowd", "c", Json.write(new Run(40, 0)), 0));
     cluster.time().runFor(3000);
-    cluster.ask(node, Request.call("gate", "side", "open", Json.write(new Gate.Open()), ""));
+    cluster.ask(node, Request.invoke("gate", "side", "open", Json.write(new Gate.Open()), ""));
 
     cluster.ask(node, new Request.Retry(new Address("crowd", "c")));
     cluster.time().runFor(5000);

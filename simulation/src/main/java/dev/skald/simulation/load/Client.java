@@ -48,7 +48,7 @@ public final class Client {
               request instanceof Request.Start
                   || request instanceof Request.Signal
                   || request instanceof Request.Cancel
-                  || (request instanceof Request.Call call && !call.idempotencyKey().isEmpty());
+                  || (request instanceof Request.Invoke call && !call.idempotencyKey().isEmpty());
           if (repeatable && seen.add(request)) {
             reader.accept(request);
           }
@@ -66,15 +66,15 @@ public final class Client {
   }
 
   /** A call with an idempotency key of its own. */
-  public Request.Call call(String type, String key, Message<?> message) {
+  public Request.Invoke call(String type, String key, Message<?> message) {
     return call(type, key, message, newName("k"));
   }
 
-  public static Request.Call call(
+  public static Request.Invoke call(
       String type, String key, Message<?> message, String idempotencyKey) {
     String name = message.getClass().getSimpleName();
     String handler = Character.toLowerCase(name.charAt(0)) + name.substring(1);
-    return Request.call(type, key, handler, Json.write(message), idempotencyKey);
+    return Request.invoke(type, key, handler, Json.write(message), idempotencyKey);
   }
 
   /** One attempt. */

@@ -20,7 +20,7 @@ public final class CustomerLoad implements Load {
     final boolean pipelined;
     final List<Request> waiting = new ArrayList<>();
     final Set<String> handled = new HashSet<>(List.of(""));
-    final Map<String, Request.Call> tooEarly = new HashMap<>();
+    final Map<String, Request.Invoke> tooEarly = new HashMap<>();
     boolean sending;
     String lastKey = "";
     long events;
@@ -80,7 +80,7 @@ public final class CustomerLoad implements Load {
   }
 
   private void track(Sender sender) {
-    Request.Call call =
+    Request.Invoke call =
         client.call(
             "customer", sender.customer, new Customer.Track(++sender.events, sender.friend()));
     if (sender.pipelined) {
@@ -92,7 +92,7 @@ public final class CustomerLoad implements Load {
   }
 
   /** A call that comes too early is sent again once the one before it is acknowledged. */
-  private void pipeline(Sender sender, Request.Call call) {
+  private void pipeline(Sender sender, Request.Invoke call) {
     boolean mustBeInTurn = sender.handled.contains(call.after());
     client.persist(
         call,
@@ -100,7 +100,7 @@ public final class CustomerLoad implements Load {
           if (response.status() != 412) {
             Client.requireSuccess(call, response);
             sender.handled.add(call.idempotencyKey());
-            Request.Call next = sender.tooEarly.remove(call.idempotencyKey());
+            Request.Invoke next = sender.tooEarly.remove(call.idempotencyKey());
             if (next != null) {
               pipeline(sender, next);
             }

@@ -43,7 +43,7 @@ public final class TapeLoad implements Load {
   private static final class Write {
     final History tape;
     final Tape.Append append;
-    Request.Call request;
+    Request.Invoke request;
     final int lengthBefore;
     @Nullable Write previousInBatch;
     boolean mayHaveApplied;

@@ -44,13 +44,13 @@ public final class TollLoad implements Load {
       String booth = dice.pick(booths);
       passes.merge(booth, FARE, Long::sum);
       client.persist(
-          Request.call(Toll.BOOTH, booth, "pass", Json.write(new Pass(name, FARE)), name));
+          Request.invoke(Toll.BOOTH, booth, "pass", Json.write(new Pass(name, FARE)), name));
       return;
     } else if (dice.chance(0.3)) {
       driven.add(name);
       open.add(name);
       client.persist(
-          Request.call(
+          Request.invoke(
               Toll.BOOTH, driverOf(name), "drive", Json.write(new Pass(name, FARE)), name));
       return;
     }

@@ -115,7 +115,7 @@ public final class WebhookLoad implements Load {
     var credit = new Purse.Credit(payment.id);
     Handler handler = catalog.handlerOf(credit);
     var call =
-        new Request.Call(
+        new Request.Invoke(
             catalog.address(handler.owner(), purses.get(build)),
             handler.name(),
             handler.codec().toStore(credit),

@@ -430,7 +430,7 @@ final class Resolutions {
    * The service may count a key's life from when it first saw it. So a key that it may still have
    * keeps its date, and the call stops again before that key is forgotten.
    */
-  private AttemptStats historyOfRepeat(ServiceQueue calls, Call call, OperatorChoice choice) {
+  private AttemptStats statsOfRepeat(ServiceQueue calls, Call call, OperatorChoice choice) {
     AttemptStats stats = call.stats();
     if (choice == OperatorChoice.NEW_KEY) {
       return stats.underNewKey();
@@ -452,7 +452,7 @@ final class Resolutions {
       listener.applied(calls.name, call, resolution.result);
     } else if (resolution.choice.makesAnotherCall()) {
       listener.stalled(call, "");
-      Call repeat = call.with(historyOfRepeat(calls, call, resolution.choice));
+      Call repeat = call.with(statsOfRepeat(calls, call, resolution.choice));
       outcomes.queue(
           calls,
           context.passed(),

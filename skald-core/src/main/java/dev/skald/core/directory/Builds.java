@@ -58,10 +58,10 @@ public final class Builds {
   private static final int NODE = 0;
   private static final int BUILD = 1;
   private static final int AGREEMENT = 2;
-  private static final int OLD_HISTORY = 3;
+  private static final int OLD_ALL_WRITTEN = 3;
   private static final int NEXT = 4;
   private static final int RETENTION = 5;
-  private static final int HISTORY = 6;
+  private static final int ALL_WRITTEN = 6;
 
   private record Next(Manifest build, long digest, boolean firm, long lapsesAt, boolean forced) {}
 
@@ -75,7 +75,7 @@ public final class Builds {
   private Agreement agreement = Agreement.INITIAL;
 
   /** The forms of data that any node may have written. */
-  private Schema history = Schema.empty();
+  private Schema allWritten = Schema.empty();
 
   private @Nullable Next next;
   private Set<Integer> counted = Set.of();
@@ -90,7 +90,7 @@ public final class Builds {
         case NODE -> digestByNode.put((int) id.i64(), new Input(value).i64());
         case BUILD -> manifests.put(id.i64(), Json.read(value, Manifest.class));
         case AGREEMENT -> agreement = Agreement.read(new Input(value));
-        case HISTORY, OLD_HISTORY -> history = historyIn(context.rows);
+        case ALL_WRITTEN, OLD_ALL_WRITTEN -> allWritten = allWrittenIn(context.rows);
         case NEXT -> next = Json.read(value, Next.class);
         case RETENTION -> retentionByNode.put((int) id.i64(), new Input(value).varlong());
         default -> throw new MalformedException("unknown kind of row about builds");
@@ -101,7 +101,7 @@ public final class Builds {
     if (agreement.revision() < least) {
       agree(agreement.revised(least, agreement.placements(), agreement.routes()));
     }
-    place(history.byWholeKey());
+    place(allWritten.byWholeKey());
     record(context.env.node(), context.env.catalog().digest(), context.env.catalog().manifest());
     if (context.shard.nodes().size() == 1) {
       update(Set.of(context.env.node())); // Alone, it need not wait for any report.
@@ -138,18 +138,18 @@ public final class Builds {
   }
 
   /** The forms of data that any node may have written. Only the directory's shard has any. */
-  public static Schema historyIn(Rows rows) {
-    Row.Raw stored = rows.get(key(HISTORY, 0), Row.Raw::read);
+  public static Schema allWrittenIn(Rows rows) {
+    Row.Raw stored = rows.get(key(ALL_WRITTEN, 0), Row.Raw::read);
     if (stored != null) {
-      return Schema.readHistory(stored.bytes());
+      return Schema.readAllWritten(stored.bytes());
     }
-    Row.Raw old = rows.get(key(OLD_HISTORY, 0), Row.Raw::read);
+    Row.Raw old = rows.get(key(OLD_ALL_WRITTEN, 0), Row.Raw::read);
     return old == null ? Schema.empty() : OldSchema.read(old.bytes());
   }
 
   /** Those of every type that the cluster has run. Only the directory's shard has any. */
   public static Placements placementsIn(Rows rows) {
-    return agreementIn(rows).placements().with(historyIn(rows).byWholeKey());
+    return agreementIn(rows).placements().with(allWrittenIn(rows).byWholeKey());
   }
 
   /** Only the directory's shard has any but the initial one. */
@@ -226,7 +226,8 @@ public final class Builds {
       place(Placements.of(manifest.parts()));
       Schema schema = manifest.schema();
       boolean forced = next != null && next.forced() && next.digest() == digest;
-      setHistory(forced ? history.withCollectionsReplacedBy(schema) : history.union(schema));
+      setAllWritten(
+          forced ? allWritten.withCollectionsReplacedBy(schema) : allWritten.union(schema));
     }
     if (before != null && !digestByNode.containsValue(before)) {
       manifests.remove(before);
@@ -241,11 +242,12 @@ public final class Builds {
   void update(Set<Integer> nodes) {
     if (next != null && allRun(nodes, next.digest())) {
       Schema deployed = next.build().schema();
-      if (next.forced() && !history.unreadableBy(deployed).isEmpty()) {
+      if (next.forced() && !allWritten.unreadableBy(deployed).isEmpty()) {
         // The operator is not asked about the same data again.
-        setHistory(history.overruledBy(deployed));
-      } else if (next.firm() && !history.commandsUnreadableBy(deployed).isEmpty()) {
-        setHistory(history.withResultsOf(deployed)); // The sagas that held the old ones have ended.
+        setAllWritten(allWritten.overruledBy(deployed));
+      } else if (next.firm() && !allWritten.commandsUnreadableBy(deployed).isEmpty()) {
+        setAllWritten(
+            allWritten.withResultsOf(deployed)); // The sagas that held the old ones have ended.
       }
       withdraw();
     } else if (next != null && next.lapsesAt() <= context.passed()) {
@@ -318,7 +320,7 @@ public final class Builds {
   private Set<String> stayingIn(Manifest build, Set<Integer> nodes) {
     Set<String> parts = new HashSet<>(build.parts());
     List<Schema> running = buildsOf(nodes).stream().map(Manifest::schema).toList();
-    history.metBy(running).commandsUnreadableBy(build.schema()).forEach(parts::remove);
+    allWritten.metBy(running).commandsUnreadableBy(build.schema()).forEach(parts::remove);
     return parts;
   }
 
@@ -407,7 +409,7 @@ public final class Builds {
     if (!unroutable.isEmpty()) { // Its nodes could start no such saga.
       throw new Failure(ResultCode.CONFLICT, String.join(" ", unroutable));
     }
-    List<String> obstacles = history.unreadableBy(word.build().schema());
+    List<String> obstacles = allWritten.unreadableBy(word.build().schema());
     if (!obstacles.isEmpty() && !word.force()) {
       throw new Failure(ResultCode.CONFLICT, String.join(" ", obstacles));
     }
@@ -457,11 +459,11 @@ public final class Builds {
         agreement.routes().versions());
   }
 
-  private void setHistory(Schema later) {
-    history = later;
+  private void setAllWritten(Schema later) {
+    allWritten = later;
     changed = true;
-    put(HISTORY, 0, Json.write(later));
-    context.rows.delete(key(OLD_HISTORY, 0));
+    put(ALL_WRITTEN, 0, Json.write(later));
+    context.rows.delete(key(OLD_ALL_WRITTEN, 0));
   }
 
   private void put(int kind, long id, byte[] value) {

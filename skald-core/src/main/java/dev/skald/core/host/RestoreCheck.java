@@ -36,11 +36,11 @@ public final class RestoreCheck {
     }
     Migration.preview(state, shard);
     Rows rows = new Rows(state);
-    Schema history = Builds.historyIn(rows);
-    unreadable.addAll(history.unreadableBy(build.schema()));
+    Schema allWritten = Builds.allWrittenIn(rows);
+    unreadable.addAll(allWritten.unreadableBy(build.schema()));
     unreadable.addAll(Builds.placementsIn(rows).changedBy(placements));
     unreadable.addAll(Builds.agreementIn(rows).routes().lackedBy(build));
-    changedCommands.addAll(history.commandsUnreadableBy(build.schema()));
+    changedCommands.addAll(allWritten.commandsUnreadableBy(build.schema()));
     var unused = new Sweep(rows, state, shard); // Hides what a split has given away.
     CodeCensus.forEach(rows, needed::add);
   }

@@ -181,7 +181,7 @@ public final class Worker {
   }
 
   /** See {@link Gateway#refusesBatch}. */
-  public boolean refusesBatch(List<Request.Call> first) {
+  public boolean refusesBatch(List<Request.Invoke> first) {
     return gateway().refusesBatch(place(first));
   }
 

@@ -108,7 +108,7 @@ final class Admission {
   }
 
   private boolean isHeavy(Request request) {
-    return request instanceof Request.Call call && heavy.contains(call.address());
+    return request instanceof Request.Invoke call && heavy.contains(call.address());
   }
 
   void tick(long now) {

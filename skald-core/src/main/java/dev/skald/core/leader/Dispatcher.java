@@ -150,7 +150,7 @@ final class Dispatcher {
       case Request.Start start ->
           KeyedStarts.run(
               context, start, answer, () -> sagas.start(start.address(), start, group, answer));
-      case Request.Call call -> answer.accept(call(call));
+      case Request.Invoke call -> answer.accept(call(call));
       case Request.Read read -> answer.accept(objects.read(read.address()));
       case Request.Journal page ->
           answer.accept(
@@ -275,7 +275,7 @@ final class Dispatcher {
     return sagas.dismiss(owner, id, () -> refused.dismiss(owner, id));
   }
 
-  private Response call(Request.Call call) throws Failure {
+  private Response call(Request.Invoke call) throws Failure {
     Offer offer = call.offer();
     return offer == null
         ? objects.call(call.address(), call)

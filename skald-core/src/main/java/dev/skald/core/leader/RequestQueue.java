@@ -91,8 +91,8 @@ final class RequestQueue {
       this.bytes = bytes;
       responses = new Response[requests.size()];
       callsWithoutKeys =
-          requests.getFirst() instanceof Request.Call // This spares each start a stream.
-              && requests.stream().allMatch(Request.Call.class::isInstance)
+          requests.getFirst() instanceof Request.Invoke // This spares each start a stream.
+              && requests.stream().allMatch(Request.Invoke.class::isInstance)
               && !requests.stream().allMatch(Request::repeatable);
     }
 
@@ -265,7 +265,7 @@ final class RequestQueue {
   private void listRows(List<Request> requests, Consumer<Key> needed) {
     for (Request request : requests) {
       switch (request) {
-        case Request.Call call -> ObjectEngine.listRows(call, needed);
+        case Request.Invoke call -> ObjectEngine.listRows(call, needed);
         case Request.Read read -> needed.accept(Key.of(Table.OBJECT.key(read.address())));
         case Request.Start start -> context.names.listRow(start.address(), needed);
         case Request.Inspect inspect when !dispatcher.isResident(inspect.address()) ->
@@ -324,7 +324,7 @@ final class RequestQueue {
   }
 
   private static boolean followsAnother(Request request) {
-    return request instanceof Request.Call call && !call.after().isEmpty();
+    return request instanceof Request.Invoke call && !call.after().isEmpty();
   }
 
   /** Runs requests while there is room. */
@@ -352,7 +352,7 @@ final class RequestQueue {
   }
 
   private void take(Group group, int position) {
-    if (!(group.requests.get(position) instanceof Request.Call call)) {
+    if (!(group.requests.get(position) instanceof Request.Invoke call)) {
       run(group, position);
     } else if (objects.mustQueue(call)) {
       waitInLine(group, position, call);
@@ -365,7 +365,7 @@ final class RequestQueue {
     }
   }
 
-  private void waitInLine(Group group, int position, Request.Call call) {
+  private void waitInLine(Group group, int position, Request.Invoke call) {
     objects.enqueue(call, () -> run(group, position), () -> refuse(group, position, call));
   }
 
@@ -374,7 +374,7 @@ final class RequestQueue {
     return heaviest.take();
   }
 
-  private void refuse(Group group, int position, Request.Call call) {
+  private void refuse(Group group, int position, Request.Invoke call) {
     context.counters.add(Counters.Count.REFUSED_AS_BUSY, 1);
     group.block(call.address(), position);
     group.answer(position, SLOW);
@@ -394,7 +394,7 @@ final class RequestQueue {
     } catch (Failure failure) {
       ResultCode code = failure.code();
       if (code == ResultCode.BUSY
-          && request instanceof Request.Call call
+          && request instanceof Request.Invoke call
           && objects.mustQueue(call)) {
         waitInLine(group, position, call); // It has queued a slow firing, which must come first.
         return;

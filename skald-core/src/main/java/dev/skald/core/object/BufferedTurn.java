@@ -273,12 +273,12 @@ final class BufferedTurn implements Turn<Object> {
 
   @Override
   public void call(Action<?, ?> action) {
-    invoke(action, null);
+    makeCall(action, null);
   }
 
   @Override
   public <R> void call(Action<?, R> action, Callback<Object, R> callback) {
-    invoke(action, replyTo(callback));
+    makeCall(action, replyTo(callback));
   }
 
   /** Says that it handles a message of that epoch, which passes to all that it sends. */
@@ -298,7 +298,7 @@ final class BufferedTurn implements Turn<Object> {
     return this;
   }
 
-  private void invoke(Action<?, ?> action, @Nullable ReplyTo replyTo) {
+  private void makeCall(Action<?, ?> action, @Nullable ReplyTo replyTo) {
     ActionModel model = catalog.actionOf(action);
     requireStaying(Parts.action(model.service(), model.name()));
     String name = action.callName();
@@ -306,7 +306,7 @@ final class BufferedTurn implements Turn<Object> {
       Address.checkKey("A call's name", name);
     }
     byte[] body = encode(model.codec(), action);
-    add(new TurnEffect.Invoke(model.service(), model.name(), name, body, replyTo, epoch), "");
+    add(new TurnEffect.MakeCall(model.service(), model.name(), name, body, replyTo, epoch), "");
   }
 
   @Override

@@ -21,11 +21,11 @@ final class KeyedRecords {
   record Earlier(RecordKey key, Response answer) {}
 
   private final TurnContext context;
-  private final RecordCalls stored;
+  private final RecordLinks stored;
 
   KeyedRecords(TurnContext context) {
     this.context = context;
-    stored = new RecordCalls(context);
+    stored = new RecordLinks(context);
   }
 
   /** Notes a call whose answer has just been stored. */
@@ -79,7 +79,7 @@ final class KeyedRecords {
     List<Earlier> calls = new ArrayList<>();
     for (String text : stored.keysOf(object, record)) {
       RecordKey key = RecordKey.parse(text);
-      Response answer = ClientCalls.answerUnder(context, object, text);
+      Response answer = Invocations.answerUnder(context, object, text);
       if (key != null && answer != null) {
         calls.add(new Earlier(key, answer));
       }

@@ -23,7 +23,7 @@ public final class KeyedStarts {
   public static void run(
       TurnContext context, Request.Start start, Consumer<Response> answer, Attempt attempt)
       throws Failure {
-    Response earlier = ClientCalls.answerUnder(context, start.address(), start.key());
+    Response earlier = Invocations.answerUnder(context, start.address(), start.key());
     if (earlier != null) {
       answer.accept(earlier);
       return;
@@ -36,9 +36,9 @@ public final class KeyedStarts {
         throw failure;
       }
       Response refusal = Response.problem(ResultCode.REFUSED, failure.reason());
-      ClientCalls.remember(
+      Invocations.remember(
           context,
-          ClientCalls.keyOf(start.address(), start.key()),
+          Invocations.keyOf(start.address(), start.key()),
           RequestBody.fromClient(context, start.address(), "", start.body()).digest(),
           refusal);
       answer.accept(refusal);

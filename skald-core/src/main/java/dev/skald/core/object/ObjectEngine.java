@@ -28,7 +28,7 @@ public final class ObjectEngine {
   private final Journal journal;
   private final ScheduleBook schedules;
   private final Purger purger;
-  private final ClientCalls clients;
+  private final Invocations clients;
   private final StepKeys stepKeys;
   private final Steps steps;
   private final Events events;
@@ -58,19 +58,19 @@ public final class ObjectEngine {
     Turns turns =
         new Turns(
             context, journal, outbox, calls, schedules, order, purger, stepKeys, slow, postings);
-    clients = new ClientCalls(context, journal, turns);
+    clients = new Invocations(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking, slow);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
     firings = new Firings(context, turns, outbox, schedules, order, slow, spacing);
     turns.fireOwedThrough(new OwedFirings(context, order, firings, slow)::fireBefore);
   }
 
-  public Response call(Address address, Request.Call request) throws Failure {
+  public Response call(Address address, Request.Invoke request) throws Failure {
     return clients.call(address, request);
   }
 
   /** Whether the call must wait in line for a slow handler, its own or an earlier one's. */
-  public boolean mustQueue(Request.Call call) {
+  public boolean mustQueue(Request.Invoke call) {
     return slow.mustQueue(call.address(), new CodeName(call.address().type(), call.handler()));
   }
 
@@ -78,7 +78,7 @@ public final class ObjectEngine {
    * Has {@code attempt} make the call when its turn comes, perhaps more than once, or runs {@code
    * refuse} if there is no room or the wait is too long.
    */
-  public void enqueue(Request.Call call, Runnable attempt, Runnable refuse) {
+  public void enqueue(Request.Invoke call, Runnable attempt, Runnable refuse) {
     ObjectModel model = context.catalog.object(call.address().type());
     // Clients choose these names, so those that are unknown must not each be remembered.
     String name = model != null && model.handler(call.handler()) != null ? call.handler() : "";
@@ -166,11 +166,11 @@ public final class ObjectEngine {
   }
 
   /** Names the rows that a call will read. */
-  public static void listRows(Request.Call call, Consumer<Key> needed) {
+  public static void listRows(Request.Invoke call, Consumer<Key> needed) {
     needed.accept(Key.of(Table.OBJECT.key(call.address())));
     for (String key : List.of(call.idempotencyKey(), call.after())) {
       if (!key.isEmpty()) {
-        needed.accept(ClientCalls.keyOf(call.address(), key));
+        needed.accept(Invocations.keyOf(call.address(), key));
       }
     }
   }

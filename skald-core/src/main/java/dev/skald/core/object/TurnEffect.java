@@ -11,7 +11,7 @@ sealed interface TurnEffect {
   record Post(Envelope envelope, Address to) implements TurnEffect {}
 
   /** {@code name} is the one that the action declares. */
-  record Invoke(
+  record MakeCall(
       String service,
       String action,
       @Nullable String name,

@@ -244,7 +244,7 @@ final class Turns {
     boolean deletes = done.turn().deletes();
     boolean fansOut = fansOut(done);
     for (TurnEffect effect : done.turn().effects()) {
-      if (!deletes || effect instanceof TurnEffect.Post || effect instanceof TurnEffect.Invoke) {
+      if (!deletes || effect instanceof TurnEffect.Post || effect instanceof TurnEffect.MakeCall) {
         carryOut(object, effect, trace, fansOut, done.turn());
       }
     }
@@ -273,7 +273,7 @@ final class Turns {
       ObjectRow object, TurnEffect effect, String trace, boolean fansOut, BufferedTurn turn) {
     switch (effect) {
       case TurnEffect.Post post -> outbox.post(post.envelope(), Lane.EVENTS, fansOut);
-      case TurnEffect.Invoke invoke ->
+      case TurnEffect.MakeCall invoke ->
           calls.add(invoke.service(), callOf(object.address, invoke).traced(trace), context.now());
       case TurnEffect.SetSchedule set -> {
         boolean hadAny = beginLife(object);
@@ -297,7 +297,7 @@ final class Turns {
     }
   }
 
-  private Call callOf(Address object, TurnEffect.Invoke invoke) {
+  private Call callOf(Address object, TurnEffect.MakeCall invoke) {
     String name = invoke.name();
     CallKey id = context.keyIfRead(invoke.service(), invoke.action());
     if (id == null) {

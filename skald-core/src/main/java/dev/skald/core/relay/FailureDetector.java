@@ -38,7 +38,7 @@ public final class FailureDetector {
   private static final int STRANGERS_TRIED = 2;
 
   /** The same few are then tried again. Each may cost a connection, at every node that probes. */
-  private static final int STRANGER_ROUNDS = 6;
+  private static final int STRANGER_TRIES = 6;
 
   /** Sends a ping to {@code node}, by way of {@code relay} or {@link Liveness#DIRECT}. */
   interface Pinger {
@@ -53,7 +53,7 @@ public final class FailureDetector {
     long unusedMillis;
     long sincePingMillis;
     long relayKnownMillis;
-    int rounds;
+    int silentChecks;
 
     Watch(Peer peer) {
       this.peer = peer;
@@ -168,7 +168,7 @@ public final class FailureDetector {
     }
     if (peer.answered) {
       peer.answered = false;
-      watch.silentMillis = watch.relayKnownMillis = watch.rounds = 0;
+      watch.silentMillis = watch.relayKnownMillis = watch.silentChecks = 0;
     } else if (peer.down()) {
       watch.silentMillis = Math.max(watch.silentMillis, DOWN_MILLIS) + Leaders.TICK_MILLIS;
     } else if (watch.unawaitedMillis == 0) {
@@ -198,8 +198,8 @@ public final class FailureDetector {
       pinger.ping(peer.node, peer.relay());
     }
     // Every node may be probing the same dead peer, so its few relays are asked less often.
-    if (watch.silentMillis >= INDIRECT_MILLIS && watch.rounds++ % 4 == 0) {
-      relaysFor(peer.node, watch.rounds / 4).forEach(relay -> pinger.ping(peer.node, relay));
+    if (watch.silentMillis >= INDIRECT_MILLIS && watch.silentChecks++ % 4 == 0) {
+      relaysFor(peer.node, watch.silentChecks / 4).forEach(relay -> pinger.ping(peer.node, relay));
     }
   }
 
@@ -221,31 +221,31 @@ public final class FailureDetector {
   }
 
   /** Those that share a shard with the peer, and one with this node, in case it is the cut one. */
-  private Set<Integer> relaysFor(int node, int round) {
+  private Set<Integer> relaysFor(int node, int tryNumber) {
     Set<Integer> relays = new LinkedHashSet<>();
-    takeInTurn(replicaPeersOf(node, self), MOST_RELAYS_TRIED, round, relays);
-    takeInTurn(replicaPeersOf(self, node), 1, round + node, relays);
+    takeInTurn(replicaPeersOf(node, self), MOST_RELAYS_TRIED, tryNumber, relays);
+    takeInTurn(replicaPeersOf(self, node), 1, tryNumber + node, relays);
     if (lastGoodRelay != Liveness.DIRECT && lastGoodRelay != node) {
       relays.add(lastGoodRelay);
     }
-    addStrangers(node, round, relays);
+    addStrangers(node, tryNumber, relays);
     return relays;
   }
 
   /** A node asks the same ones about each of its peers, so that it needs few more connections. */
-  private void addStrangers(int node, int round, Set<Integer> relays) {
+  private void addStrangers(int node, int tryNumber, Set<Integer> relays) {
     List<Integer> strangers =
         clusterMap.nodes().stream()
             .map(NodeSpec::id)
             .filter(other -> other != self && other != node && !relays.contains(other))
             .filter(other -> !clusterMap.isRemoved(other) && !liveness.isDown(other))
             .toList();
-    takeInTurn(strangers, STRANGERS_TRIED, round % STRANGER_ROUNDS + self, relays);
+    takeInTurn(strangers, STRANGERS_TRIED, tryNumber % STRANGER_TRIES + self, relays);
   }
 
-  private static void takeInTurn(List<Integer> from, int count, int round, Set<Integer> into) {
+  private static void takeInTurn(List<Integer> from, int count, int tryNumber, Set<Integer> into) {
     for (int i = 0; i < Math.min(count, from.size()); i++) {
-      into.add(from.get(Math.floorMod(round * count + i, from.size())));
+      into.add(from.get(Math.floorMod(tryNumber * count + i, from.size())));
     }
   }
 

@@ -20,7 +20,7 @@ final class LinkCheck {
   static final long FIRST_NUMBER = 1L << 32;
 
   private static final int RESEND_TICKS = 200 / Leaders.TICK_MILLIS;
-  private static final int ROUND_TICKS = 4 * RESEND_TICKS;
+  private static final int CHECK_TICKS = 4 * RESEND_TICKS;
 
   interface Pinger {
     void ping(int node, int relay, long number);
@@ -36,10 +36,10 @@ final class LinkCheck {
   private List<ShardSpec> checked = List.of();
   private long nextNumber = FIRST_NUMBER;
   private int ticks;
-  private @Nullable CompletableFuture<Boolean> round;
+  private @Nullable CompletableFuture<Boolean> running;
 
-  /** All who ask during one round share the next, so that no answer is older than its question. */
-  private @Nullable CompletableFuture<Boolean> nextRound;
+  /** All who ask during one check share the next, so that no answer is older than its question. */
+  private @Nullable CompletableFuture<Boolean> nextCheck;
 
   LinkCheck(int self, Supplier<List<ShardSpec>> shards, Pinger pinger) {
     this.self = self;
@@ -48,10 +48,10 @@ final class LinkCheck {
   }
 
   CompletableFuture<Boolean> ask() {
-    if (nextRound == null) {
-      nextRound = new CompletableFuture<>();
+    if (nextCheck == null) {
+      nextCheck = new CompletableFuture<>();
     }
-    return nextRound;
+    return nextCheck;
   }
 
   void answered(long number) {
@@ -59,16 +59,16 @@ final class LinkCheck {
   }
 
   void tick() {
-    if (round == null && nextRound != null) {
+    if (running == null && nextCheck != null) {
       begin();
     }
-    CompletableFuture<Boolean> current = round;
+    CompletableFuture<Boolean> current = running;
     if (current == null) {
       return;
     }
     boolean linked = unanswered.isEmpty() || checked.stream().allMatch(this::hasLinkedQuorum);
-    if (linked || ticks == ROUND_TICKS) {
-      round = null;
+    if (linked || ticks == CHECK_TICKS) {
+      running = null;
       current.complete(linked);
     } else if (ticks++ % RESEND_TICKS == 0) {
       unanswered.forEach(this::pingBothWays);
@@ -92,8 +92,8 @@ final class LinkCheck {
   }
 
   private void begin() {
-    round = nextRound;
-    nextRound = null;
+    running = nextCheck;
+    nextCheck = null;
     ticks = 0;
     unanswered.clear();
     checked = shards.get();

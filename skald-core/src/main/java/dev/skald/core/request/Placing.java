@@ -52,8 +52,8 @@ public final class Placing {
 
   private static Request readdress(Request.Addressed request, Address to) {
     return switch (request) {
-      case Request.Call r ->
-          new Request.Call(
+      case Request.Invoke r ->
+          new Request.Invoke(
               to,
               r.handler(),
               r.body(),

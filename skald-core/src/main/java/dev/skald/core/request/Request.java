@@ -66,7 +66,7 @@ public sealed interface Request {
    * not refused along with new work when there is too much of that.
    */
   default boolean isControl() {
-    return !(this instanceof Call
+    return !(this instanceof Invoke
         || this instanceof Start
         || this instanceof Read
         || this instanceof Inspect
@@ -126,10 +126,11 @@ public sealed interface Request {
   }
 
   /**
-   * Runs a handler.
+   * Runs a handler. Clients know this as a call, which in the core means only an outside call.
    *
    * @param idempotencyKey or empty
-   * @param after empty, or the idempotency key of a call that the object must have handled first
+   * @param after empty, or the idempotency key of an invocation that the object must have handled
+   *     first
    * @param trace a W3C traceparent, or empty
    * @param caller the name of the client's token, or empty
    * @param refuseInvalid whether a body that doesn't suit the handler counts as refused, which uses
@@ -137,7 +138,7 @@ public sealed interface Request {
    * @param offer for a webhook's event, what tells a repeat in place of the key. The body is then a
    *     stored value.
    */
-  record Call(
+  record Invoke(
       Address address,
       String handler,
       byte[] body,
@@ -148,7 +149,7 @@ public sealed interface Request {
       boolean refuseInvalid,
       @Nullable Offer offer)
       implements Addressed {
-    public Call(
+    public Invoke(
         Address address,
         String handler,
         byte[] body,
@@ -160,7 +161,7 @@ public sealed interface Request {
       this(address, handler, body, idempotencyKey, after, trace, caller, refuseInvalid, null);
     }
 
-    public Call(
+    public Invoke(
         Address address,
         String handler,
         byte[] body,
@@ -172,13 +173,13 @@ public sealed interface Request {
     }
 
     /** The same call, to be handled only after the one with that key. */
-    public Call following(String earlierKey) {
-      return new Call(
+    public Invoke following(String earlierKey) {
+      return new Invoke(
           address, handler, body, idempotencyKey, earlierKey, trace, caller, refuseInvalid, offer);
     }
 
-    public Call with(@Nullable Offer made) {
-      return new Call(
+    public Invoke with(@Nullable Offer made) {
+      return new Invoke(
           address, handler, body, idempotencyKey, after, trace, caller, refuseInvalid, made);
     }
 
@@ -704,8 +705,9 @@ public sealed interface Request {
     }
   }
 
-  static Call call(String type, String key, String handler, byte[] body, String idempotencyKey) {
-    return new Call(new Address(type, key), handler, body, idempotencyKey, "", "", "");
+  static Invoke invoke(
+      String type, String key, String handler, byte[] body, String idempotencyKey) {
+    return new Invoke(new Address(type, key), handler, body, idempotencyKey, "", "", "");
   }
 
   static Read read(String type, String key) {

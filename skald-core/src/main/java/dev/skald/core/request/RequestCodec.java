@@ -57,7 +57,7 @@ public final class RequestCodec {
       case Request.Start r when r.key().isEmpty() -> writeStart(Tag.START, r, out);
       case Request.Start r ->
           writeStart(Tag.KEYED_START, r, out).string(r.key()).bool(r.refuseInvalid());
-      case Request.Call r ->
+      case Request.Invoke r ->
           beginCall(r, out)
               .string(r.handler())
               .bytes(r.body())
@@ -196,8 +196,8 @@ public final class RequestCodec {
     };
   }
 
-  private static Request.Call readCall(Input in, boolean refuseInvalid) {
-    return new Request.Call(
+  private static Request.Invoke readCall(Input in, boolean refuseInvalid) {
+    return new Request.Invoke(
         Address.read(in),
         in.string(),
         in.bytes(),
@@ -234,7 +234,7 @@ public final class RequestCodec {
         .string(start.caller());
   }
 
-  private static Output beginCall(Request.Call call, Output out) {
+  private static Output beginCall(Request.Invoke call, Output out) {
     Offer offer = call.offer();
     return offer == null
         ? begin(call.refuseInvalid() ? Tag.CALL_REFUSING_INVALID : Tag.CALL, call, out)

@@ -187,7 +187,7 @@ public final class Gateway {
    * Whether a batch that begins with these calls is not worth reading, since leaders have asked for
    * three quarters of them to be refused.
    */
-  public boolean refusesBatch(List<Request.Call> first) {
+  public boolean refusesBatch(List<Request.Invoke> first) {
     return holds.refusesMostOf(first, clusterMap.topology());
   }
 

@@ -57,7 +57,7 @@ final class HeldAnswers {
   /** Whether one shard's requests may bring results that {@link #hold} can't drop. */
   boolean mayExceedLimit(List<Request> requests) {
     return toKeep(requests).stream()
-        .anyMatch(i -> kindOf((Request.Call) requests.get(i)) != Handler.Kind.EVENT);
+        .anyMatch(i -> kindOf((Request.Invoke) requests.get(i)) != Handler.Kind.EVENT);
   }
 
   /**
@@ -67,7 +67,7 @@ final class HeldAnswers {
   long expectedBytes(List<Request> requests) {
     long expected = 0;
     for (Request request : requests) {
-      if (request instanceof Request.Call call && kindOf(call) != Handler.Kind.EVENT) {
+      if (request instanceof Request.Invoke call && kindOf(call) != Handler.Kind.EVENT) {
         expected += largest.getOrDefault(handlerOf(call), Request.MAX_BODY);
       }
     }
@@ -83,7 +83,7 @@ final class HeldAnswers {
   void learn(List<Request> requests, List<Response> answers) {
     for (int i = 0; i < requests.size(); i++) {
       Response answer = answers.get(i);
-      if (requests.get(i) instanceof Request.Call call
+      if (requests.get(i) instanceof Request.Invoke call
           && answer.code() != ResultCode.BUSY
           && answer.code() != ResultCode.UNKNOWN) {
         largest.merge(
@@ -112,7 +112,7 @@ final class HeldAnswers {
     for (int i = 0; i < answers.size(); i++) {
       Request request = requests.get(i);
       Response answer = answers.get(i);
-      Address object = request instanceof Request.Call call ? call.address() : null;
+      Address object = request instanceof Request.Invoke call ? call.address() : null;
       int length = answer.body().length;
       boolean fits = (first && i == 0) || kept.get(i) || length <= SHORT || bytes + length <= limit;
       if (answer.code() != ResultCode.BUSY && (!fits || cutShort.contains(object))) {
@@ -151,7 +151,7 @@ final class HeldAnswers {
     Set<Address> written = new HashSet<>();
     Set<Address> unrepeatable = new HashSet<>();
     for (int i = requests.size() - 1; i >= 0; i--) {
-      if (requests.get(i) instanceof Request.Call call) {
+      if (requests.get(i) instanceof Request.Invoke call) {
         if (kindOf(call) != Handler.Kind.QUERY) {
           written.add(call.address());
         }
@@ -165,12 +165,12 @@ final class HeldAnswers {
   }
 
   /** What this build doesn't know may, at its leader, both write and give a result. */
-  private Handler.Kind kindOf(Request.Call call) {
+  private Handler.Kind kindOf(Request.Invoke call) {
     Handler handler = handlerOf(call);
     return handler == null ? Handler.Kind.COMMAND : handler.kind();
   }
 
-  private @Nullable Handler handlerOf(Request.Call call) {
+  private @Nullable Handler handlerOf(Request.Invoke call) {
     ObjectModel model = catalog.object(call.address().type());
     return model == null ? null : model.handler(call.handler());
   }

@@ -55,7 +55,7 @@ final class Holds {
   }
 
   /** Whether three quarters of these calls, which begin a batch, would be refused. */
-  boolean refusesMostOf(List<Request.Call> calls, Topology topology) {
+  boolean refusesMostOf(List<Request.Invoke> calls, Topology topology) {
     if (all.isEmpty()) {
       return false;
     }

@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  * Takes one copy of an event to its receivers.
  *
  * <p>It first learns the event's latest {@link OfferSequence}. If that has the same receivers and
- * messages, it makes the round's offers in turn, and each gets the verdict that it got before.
- * Otherwise it withdraws them all, and begins another round only if none had been taken.
+ * messages, it makes the sequence's offers in turn, and each gets the verdict that it got before.
+ * Otherwise it withdraws them all, and begins another sequence only if none had been taken.
  *
- * <p>Each name that the webhook may have had can have a round too. Their offers are withdrawn
+ * <p>Each name that the webhook may have had can have a sequence too. Their offers are withdrawn
  * before any is made.
  *
- * <p>An event from before the ledger may have been delivered with no round, so it gets no offer.
+ * <p>An event from before the ledger may have been delivered with no sequence, so it gets no offer.
  */
 public final class EventDelivery {
   private static final Response DELIVERED = outcome("delivered");
@@ -44,7 +44,7 @@ public final class EventDelivery {
           "By its date, Skald 0.4.0 may have delivered the event. Settle it by hand, or declare with drainedWebhook the latest date that that release took");
 
   /** Couriers of two builds can withdraw each other's offers. */
-  private static final int MOST_ROUNDS = 3;
+  private static final int MOST_SEQUENCES = 3;
 
   private final WebhookEvent event;
   private final BiConsumer<Request, Consumer<Response>> core;
@@ -83,7 +83,7 @@ public final class EventDelivery {
   }
 
   private void open(int settledBelow) {
-    if (++sequences > MOST_ROUNDS) {
+    if (++sequences > MOST_SEQUENCES) {
       done.accept(Response.problem(ResultCode.UNKNOWN, "Another build is delivering that event"));
       return;
     }
@@ -108,7 +108,7 @@ public final class EventDelivery {
         });
   }
 
-  /** Begins a round in place of the first, unless an offer of any of these has been taken. */
+  /** Begins a sequence in place of the first, unless an offer of any of these has been taken. */
   private void reopen(List<OfferSequence> all) {
     withdraw(ownFirst(all), 0, () -> open(all.getFirst().end()), done);
   }
@@ -117,7 +117,7 @@ public final class EventDelivery {
     return all.stream().sorted(Comparator.comparing(sequence -> !isOwn(sequence.route()))).toList();
   }
 
-  /** An event with no id has no round, and no call. */
+  /** An event with no id has no sequence, and no call. */
   private void visit(@Nullable OfferSequence sequence, int position) {
     Offer offer = sequence == null ? null : sequence.offer(event.id(), position);
     switch (event.stops().get(position)) {

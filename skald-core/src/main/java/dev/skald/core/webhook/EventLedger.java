@@ -16,7 +16,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** A shard's record of webhooks' events: each one's latest round, and the verdicts on offers. */
+/**
+ * A shard's record of webhooks' events: each one's latest sequence of offers, and the verdicts on
+ * offers.
+ */
 public final class EventLedger {
   /** Gives the event to its receiver. */
   public interface Attempt {

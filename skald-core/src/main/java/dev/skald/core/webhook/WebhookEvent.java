@@ -26,7 +26,7 @@ public record WebhookEvent(
 
   public record ToSaga(Request.Signal signal, long valueHash) implements Stop {}
 
-  public record ToObject(Request.Call call, long valueHash) implements Stop {}
+  public record ToObject(Request.Invoke call, long valueHash) implements Stop {}
 
   public record Ignore() implements Stop {}
 

@@ -40,7 +40,7 @@ class ContactTest {
     Catalog catalog = new Catalog(App.named("none"));
     Gateway gateway =
         new Gateway(loop, 0, clusterMap, new Leaders(clusterMap), catalog, Settings.DEFAULT);
-    Request large = Request.call("type", "key", "handler", new byte[Request.MAX_BODY], "");
+    Request large = Request.invoke("type", "key", "handler", new byte[Request.MAX_BODY], "");
     List<Response> answers = new ArrayList<>();
     while (answers.isEmpty()) {
       gateway.submit(List.of(large), answers::addAll);

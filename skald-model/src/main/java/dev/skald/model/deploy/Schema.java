@@ -57,7 +57,7 @@ public record Schema(
    * One kind of stored value.
    *
    * @param versions the ids of its shapes after each number of migrations. A build has one for
-   *     each, and a cluster's history has all that were written.
+   *     each, and a cluster's schema has all that were written.
    * @param initial for each version in a build, the paths at which its initial state has a record
    */
   public record Value(Use use, List<SortedSet<String>> versions, List<SortedSet<String>> initial) {}
@@ -156,20 +156,20 @@ public record Schema(
   }
 
   /**
-   * Reads a cluster's history. Format 4 recorded no duties, but has a message with no result beside
-   * it for each handler and action that had none.
+   * Reads the schema of all that a cluster has written. Format 4 recorded no duties, but has a
+   * message with no result beside it for each handler and action that had none.
    */
-  public static Schema readHistory(byte[] json) {
-    Schema history = Json.read(json, Schema.class);
-    for (String what : List.copyOf(history.values.keySet())) {
+  public static Schema readAllWritten(byte[] json) {
+    Schema all = Json.read(json, Schema.class);
+    for (String what : List.copyOf(all.values.keySet())) {
       if (what.startsWith(MESSAGE) || what.startsWith(FIELDS)) {
         String part = what.substring((what.startsWith(MESSAGE) ? MESSAGE : FIELDS).length());
-        if (history.written(resultOf(part)).isEmpty() && history.written(DUTIES + part).isEmpty()) {
-          history.addDuties(part, Set.of(Duty.NO_RESULT));
+        if (all.written(resultOf(part)).isEmpty() && all.written(DUTIES + part).isEmpty()) {
+          all.addDuties(part, Set.of(Duty.NO_RESULT));
         }
       }
     }
-    return history;
+    return all;
   }
 
   public void addRecord(String javaName, String storedName, int migrations) {
@@ -203,7 +203,7 @@ public record Schema(
     return all;
   }
 
-  /** This history, once sagas hold no command's result that {@code build} can't read. */
+  /** This schema, once sagas hold no command's result that {@code build} can't read. */
   public Schema withResultsOf(Schema build) {
     Schema rest = union(empty());
     commandsUnreadableBy(build)
@@ -216,8 +216,8 @@ public record Schema(
   }
 
   /**
-   * This history, less the results and duties that none of the {@code running} builds can meet.
-   * Work that needs those is stranded already, so they bar no later build.
+   * This schema, less the results and duties that none of the {@code running} builds can meet. Work
+   * that needs those is stranded already, so they bar no later build.
    */
   public Schema metBy(List<Schema> running) {
     Schema rest = union(empty());
@@ -244,7 +244,7 @@ public record Schema(
     return next == null || (!lacksMigrations(what, next) && obstacles(what, next, build).isEmpty());
   }
 
-  /** This history with a forced build, whose added collections are known to be no renames. */
+  /** This schema with a forced build, whose added collections are known to be no renames. */
   public Schema withCollectionsReplacedBy(Schema build) {
     Schema all = union(build);
     collectionsReplacedBy(build)
@@ -252,7 +252,7 @@ public record Schema(
     return all;
   }
 
-  /** This history, without just those values for which {@code build} had to be forced. */
+  /** This schema, without just those values for which {@code build} had to be forced. */
   public Schema overruledBy(Schema build) {
     Schema rest = union(empty());
     build.values.forEach(

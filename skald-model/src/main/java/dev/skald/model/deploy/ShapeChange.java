@@ -72,8 +72,9 @@ final class ShapeChange {
   private final Set<Visit> visited = new HashSet<>();
 
   /** Compares what has been {@code written} with that version of {@code build}'s {@code value}. */
-  ShapeChange(Schema history, Set<String> written, Schema build, Schema.Value value, int version) {
-    writtenShapes = history.shapes();
+  ShapeChange(
+      Schema allWritten, Set<String> written, Schema build, Schema.Value value, int version) {
+    writtenShapes = allWritten.shapes();
     readShapes = build.shapes();
     use = value.use();
     initial = value.initial().get(version);

@@ -221,7 +221,7 @@ public final class Api implements Router {
     return askWithBody(
         core,
         body ->
-            new Request.Call(
+            new Request.Invoke(
                 object, handler, body, idempotencyKey, after, trace, in.caller.name()));
   }
 

@@ -80,7 +80,7 @@ final class Batch {
                       .build()));
 
   private final JsonCursor json;
-  private final List<Request.Call> calls = new ArrayList<>();
+  private final List<Request.Invoke> calls = new ArrayList<>();
 
   /** The last call's texts, by field. Most calls repeat its type and its handler. */
   private String[] lastText = {"", "", "", "", "", "", ""};
@@ -92,8 +92,8 @@ final class Batch {
     this.json = new JsonCursor(json);
   }
 
-  static List<Request.Call> read(
-      byte[] given, String trace, String caller, Predicate<List<Request.Call>> crowded)
+  static List<Request.Invoke> read(
+      byte[] given, String trace, String caller, Predicate<List<Request.Invoke>> crowded)
       throws Rejection {
     try {
       return new Batch(given).calls(trace, caller, crowded);
@@ -117,18 +117,18 @@ final class Batch {
   }
 
   /** A batch, with those of its calls that its caller may make. Each of the others gets 403. */
-  record Screened(List<Request.Call> calls, List<Request> allowed, Caller caller) {
+  record Screened(List<Request.Invoke> calls, List<Request> allowed, Caller caller) {
     /** {@code responses} answer the allowed calls. */
     Answer answer(List<Response> responses) {
       List<Answer> answers = new ArrayList<>(calls.size());
       Iterator<Response> next = responses.iterator();
-      for (Request.Call call : calls) {
+      for (Request.Invoke call : calls) {
         answers.add(mayMake(caller, call) ? Answer.of(next.next()) : forbidden(call));
       }
       return join(answers);
     }
 
-    private Answer forbidden(Request.Call call) {
+    private Answer forbidden(Request.Invoke call) {
       Scope needed = new Scope(Verb.CALL, call.address().type(), call.handler());
       return Answer.problem(403, Access.lacking(caller, needed));
     }
@@ -140,11 +140,11 @@ final class Batch {
    * A call's {@code after} stops it only right behind a forbidden call. Further down the chain it
    * may name a repeat, whose key is known although the forbidden call has not been handled.
    */
-  static Screened screen(List<Request.Call> calls, Caller caller) {
+  static Screened screen(List<Request.Invoke> calls, Caller caller) {
     List<Request> allowed = new ArrayList<>(calls.size());
     Set<Name> forbidden = new HashSet<>();
     Set<Name> behind = new HashSet<>();
-    for (Request.Call call : calls) {
+    for (Request.Invoke call : calls) {
       boolean stopped = hasAfter(behind, call);
       if (call.repeatable() && (stopped || hasAfter(forbidden, call))) {
         behind.add(new Name(call.address(), call.idempotencyKey()));
@@ -158,11 +158,11 @@ final class Batch {
     return new Screened(calls, allowed, caller);
   }
 
-  private static boolean hasAfter(Set<Name> names, Request.Call call) {
+  private static boolean hasAfter(Set<Name> names, Request.Invoke call) {
     return !names.isEmpty() && names.contains(new Name(call.address(), call.after()));
   }
 
-  private static boolean mayMake(Caller caller, Request.Call call) {
+  private static boolean mayMake(Caller caller, Request.Invoke call) {
     return caller.may(Verb.CALL, call.address().type(), call.handler());
   }
 
@@ -200,8 +200,8 @@ final class Batch {
     return refused ? answer.retryAfterASecond() : answer;
   }
 
-  private List<Request.Call> calls(
-      String trace, String caller, Predicate<List<Request.Call>> crowded) throws Rejection {
+  private List<Request.Invoke> calls(
+      String trace, String caller, Predicate<List<Request.Invoke>> crowded) throws Rejection {
     if (json.peek() != '[') {
       skipUnlessAtEnd();
       throw new Rejection(400, "A batch is a JSON array of calls");
@@ -221,7 +221,7 @@ final class Batch {
     return calls;
   }
 
-  private Request.Call call(String trace, String caller) throws Rejection {
+  private Request.Invoke call(String trace, String caller) throws Rejection {
     if (json.peek() != '{') {
       json.skipValue();
       throw wrong(400, "must be a JSON object");
@@ -260,7 +260,7 @@ final class Batch {
       }
     }
     String own = text[5].isEmpty() ? trace : TraceContext.of(text[5], text[6]).text();
-    return new Request.Call(
+    return new Request.Invoke(
         new Address(text[0], text[1]), text[2], body, text[3], text[4], own, caller, refuseInvalid);
   }
 

@@ -19,7 +19,7 @@ public interface Core {
   }
 
   /** Whether to refuse a batch that begins with these calls, and not read the rest. */
-  default boolean refusesBatch(List<Request.Call> first) {
+  default boolean refusesBatch(List<Request.Invoke> first) {
     return false;
   }
 

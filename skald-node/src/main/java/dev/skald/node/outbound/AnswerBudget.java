@@ -26,16 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class AnswerBudget {
   private static final int SMALL_BYTES = 16 << 10;
   private static final int BYTES_A_READ = 64 << 10;
-  private static final int BYTES_A_ROUND = 1 << 20;
+  private static final int BYTES_A_PASS = 1 << 20;
 
-  /** A use of the file, which waits for a round that has room for its bytes. */
+  /** A use of the file, which waits for a pass that has room for its bytes. */
   private record Turn(int bytes, Runnable work) {}
 
   private final long limit;
   private final SpillFile file;
   private final ScheduledExecutorService loop;
   private final Queue<Turn> turns = new ArrayDeque<>();
-  private boolean roundDue;
+  private boolean passDue;
   private long held;
 
   /** Large answers that wait for another loop to take them. */
@@ -57,27 +57,27 @@ final class AnswerBudget {
   }
 
   private void enqueue(int bytes, Runnable work) {
-    if (!roundDue) {
-      scheduleRound();
+    if (!passDue) {
+      schedulePass();
     }
     turns.add(new Turn(bytes, work));
   }
 
-  private void scheduleRound() {
-    roundDue = true;
-    var unused = loop.schedule(this::runRound, 1, TimeUnit.MILLISECONDS);
+  private void schedulePass() {
+    passDue = true;
+    var unused = loop.schedule(this::runPass, 1, TimeUnit.MILLISECONDS);
   }
 
-  private void runRound() {
-    int left = onTheirWay.get() < limit ? BYTES_A_ROUND : 0;
+  private void runPass() {
+    int left = onTheirWay.get() < limit ? BYTES_A_PASS : 0;
     while (left > 0 && !turns.isEmpty()) {
       Turn turn = turns.remove();
       left -= turn.bytes;
       turn.work.run();
     }
-    roundDue = false;
+    passDue = false;
     if (!turns.isEmpty()) {
-      scheduleRound();
+      schedulePass();
     }
   }
 
@@ -118,9 +118,9 @@ final class AnswerBudget {
       int charged = inMemory;
       tail = null;
       inMemory = 0;
-      // It ends its round, so that its action can read it before the next is loaded.
+      // It ends its pass, so that its action can read it before the next is loaded.
       enqueue(
-          BYTES_A_ROUND,
+          BYTES_A_PASS,
           () -> {
             held -= charged;
             try (rest) {

@@ -47,7 +47,7 @@ final class Upkeep {
   /** Until then there is nothing to do, unless the contents change. */
   private volatile long quietUntil;
 
-  private long lastRound;
+  private long lastRun;
 
   /** {@code worker} is the store's thread. */
   Upkeep(
@@ -82,15 +82,15 @@ final class Upkeep {
     expiry.keepFrom(kept);
   }
 
-  /** Has the store's thread do a round if one is due. It is for the loop. */
+  /** Has the store's thread run its chores if they are due. It is for the loop. */
   void tick() {
-    if (time >= Math.max(lastRound + PERIOD_MILLIS, quietUntil)
+    if (time >= Math.max(lastRun + PERIOD_MILLIS, quietUntil)
         && queued.compareAndSet(false, true)) {
-      lastRound = time;
+      lastRun = time;
       worker.execute(
           () -> {
             queued.set(false);
-            attempt(this::round);
+            attempt(this::runDue);
           });
     }
   }
@@ -177,7 +177,7 @@ final class Upkeep {
     contentsChanged();
   }
 
-  private void round() throws IOException, RocksDBException {
+  private void runDue() throws IOException, RocksDBException {
     deleteExpired();
     if (live.current() == null || !folder.hasRoom()) {
       blocks.close();
@@ -198,7 +198,7 @@ final class Upkeep {
     }
   }
 
-  /** Tries work once, and says whether it succeeded. A later round or pass mends a failure. */
+  /** Tries work once, and says whether it succeeded. A later run or pass mends a failure. */
   private boolean attempt(Reserve.Work work) {
     if (live.damaged() || live.stopped()) {
       return false;
@@ -215,7 +215,7 @@ final class Upkeep {
     }
   }
 
-  /** Expiry passes over a family that is in use, and time may not move on to bring a new round. */
+  /** Expiry passes over a family that is in use, and time may not move on to bring a new run. */
   private void familyReleased() {
     worker.execute(() -> attempt(this::deleteExpired));
   }

@@ -196,7 +196,7 @@ final class Translator<E> {
     // Journals show this key. The ledger, and not the key, tells a repeat.
     String idempotencyKey = sender + ":" + handler.name() + ":" + eventId;
     var request =
-        new Request.Call(object, handler.name(), body.bytes(), idempotencyKey, "", "", sender);
+        new Request.Invoke(object, handler.name(), body.bytes(), idempotencyKey, "", "", sender);
     return new WebhookEvent.ToObject(request, body.hash());
   }
 

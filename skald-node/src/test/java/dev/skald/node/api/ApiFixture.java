@@ -121,7 +121,7 @@ abstract class ApiFixture {
           }
 
           @Override
-          public boolean refusesBatch(List<Request.Call> first) {
+          public boolean refusesBatch(List<Request.Invoke> first) {
             return first.getFirst().address().key().equals("crowded");
           }
         };

@@ -28,7 +28,7 @@ class BatchTest {
               .toList();
       String mark = random.nextBoolean() ? "\uFEFF" : "";
 
-      List<Request.Call> calls = read((mark + batchOf(bodies, random)).getBytes(UTF_8));
+      List<Request.Invoke> calls = read((mark + batchOf(bodies, random)).getBytes(UTF_8));
 
       assertThat(calls.stream().map(call -> new String(call.body(), UTF_8)).toList())
           .isEqualTo(bodies);
@@ -72,7 +72,7 @@ class BatchTest {
         .collect(joining(",", "[", "]"));
   }
 
-  private static List<Request.Call> read(byte[] batch) throws Rejection {
+  private static List<Request.Invoke> read(byte[] batch) throws Rejection {
     return Batch.read(batch, "", "", calls -> false);
   }
 }

@@ -564,7 +564,7 @@ class FindingTest {
   }
 
   private static Request call(String type, String key, String handler, String body) {
-    return Request.call(type, key, handler, body.getBytes(UTF_8), "");
+    return Request.invoke(type, key, handler, body.getBytes(UTF_8), "");
   }
 
   private static Request add(String key, long amount) {

@@ -35,7 +35,7 @@ class RoutesTest extends ApiFixture {
     Address to = ((Request.Addressed) request).address();
     String detail =
         switch (request) {
-          case Request.Call call -> call.handler() + " 0";
+          case Request.Invoke call -> call.handler() + " 0";
           case Request.Journal page -> page.cursor() + " " + page.limit();
           case Request.Signal signal -> signal.name() + " 0";
           case Request.Resolve resolve -> resolve.callKey() + " 0";
@@ -52,8 +52,8 @@ class RoutesTest extends ApiFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "POST /v1/objects/t/a%2Fb+%C3%A9%25/h, CALL t a/b+é% h 0",
-    "POST /v1/objects/t/é/journal, CALL t é journal 0",
+    "POST /v1/objects/t/a%2Fb+%C3%A9%25/h, INVOKE t a/b+é% h 0",
+    "POST /v1/objects/t/é/journal, INVOKE t é journal 0",
     "GET http://test/v1/objects/t/journal?x, READ t journal  0",
     "GET /v1/objects/t/k/journal?limit=7&cursor=a%26b, JOURNAL t k a&b 7",
     "GET /v1/sagas/t/k/journal, JOURNAL t k  100",
@@ -128,7 +128,7 @@ class RoutesTest extends ApiFixture {
     ask("PUT /v1/sagas/t/k", CLIENT, "{}", "Prefer: x, Wait=\"9\"", "traceparent: " + trace + 0);
     ask("PUT /v1/sagas/t/k", CLIENT, "{}", "Prefer: wait=99999999999", "traceparent: junk");
 
-    Request.Call call = (Request.Call) seen.getFirst();
+    Request.Invoke call = (Request.Invoke) seen.getFirst();
     assertThat(call.idempotencyKey()).isEqualTo("é%1");
     assertThat(call.after()).isEqualTo("a");
     assertThat(call.trace()).isEqualTo(trace + 1);
@@ -161,7 +161,7 @@ class RoutesTest extends ApiFixture {
     assertThat(reply.body())
         .isEqualTo("[%s,%s,%1$s]", answer.formatted(body), answer.formatted("null"));
     assertThat(seen)
-        .map(Request.Call.class::cast)
+        .map(Request.Invoke.class::cast)
         .extracting(r -> r.after() + r.idempotencyKey())
         .containsExactly("a", "", "i");
   }

@@ -193,7 +193,7 @@ class ScopesTest extends ApiFixture {
     Set<String> handled = new HashSet<>(Set.of("old", "older"));
     core =
         request -> {
-          Request.Call call = (Request.Call) request;
+          Request.Invoke call = (Request.Invoke) request;
           if (handled.contains(call.idempotencyKey()) || handled.contains(call.after())) {
             handled.add(call.idempotencyKey());
             return ok("{}");
@@ -257,7 +257,7 @@ class ScopesTest extends ApiFixture {
     assertThat(answers.at("/2/body/detail").asString())
         .isEqualTo("The token marketing lacks the scope call:customer/remind");
     assertThat(seen)
-        .extracting(r -> ((Request.Call) r).caller())
+        .extracting(r -> ((Request.Invoke) r).caller())
         .containsExactly("marketing", "marketing");
   }
 }

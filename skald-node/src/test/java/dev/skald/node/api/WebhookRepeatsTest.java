@@ -167,7 +167,8 @@ class WebhookRepeatsTest extends ApiFixture {
   @Test
   void anEventThatNobodyHasTakenIsDeliveredUnderNewNames() throws IOException {
     begin("psp");
-    core = r -> r instanceof Request.Call ? Response.problem(ResultCode.UNKNOWN, "lost") : send(r);
+    core =
+        r -> r instanceof Request.Invoke ? Response.problem(ResultCode.UNKNOWN, "lost") : send(r);
     assertThat(post("psp", add("t1", 5))).isEqualTo(503);
     core = this::send;
 
@@ -357,7 +358,8 @@ class WebhookRepeatsTest extends ApiFixture {
   @Test
   void aDelayedCopyHasNoEffectOnceTheEventHasGoneElsewhere() throws IOException {
     begin("psp");
-    core = r -> r instanceof Request.Call ? Response.problem(ResultCode.UNKNOWN, "late") : send(r);
+    core =
+        r -> r instanceof Request.Invoke ? Response.problem(ResultCode.UNKNOWN, "late") : send(r);
     assertThat(post("psp", add("t1", 5))).isEqualTo(503);
     Request delayed = seen.getLast();
     core = this::send;
@@ -375,7 +377,7 @@ class WebhookRepeatsTest extends ApiFixture {
     Response lost = Response.problem(ResultCode.UNKNOWN, "lost");
     core =
         r ->
-            r instanceof Request.Call
+            r instanceof Request.Invoke
                     || (r instanceof Request.OpenEvent open && open.settledBelow() > 0)
                 ? lost
                 : send(r);
@@ -520,7 +522,7 @@ class WebhookRepeatsTest extends ApiFixture {
     begin("psp");
     beginLedgerAt(created.minusMillis(1));
     byte[] body = "{\"cents\":1}".getBytes(UTF_8);
-    Request own = Request.call("till", "t1", "tip", body, "webhook:psp:tip:e1");
+    Request own = Request.invoke("till", "t1", "tip", body, "webhook:psp:tip:e1");
     assertThat(send(own).status()).isEqualTo(200);
 
     assertThat(post("psp", add("t1", 5))).isEqualTo(200);
@@ -583,7 +585,7 @@ class WebhookRepeatsTest extends ApiFixture {
   private static Request keyed(String till, String handler, long cents, String event) {
     byte[] body = ("{\"cents\":" + cents + "}").getBytes(UTF_8);
     String key = "webhook:psp:" + handler + ":" + event;
-    return new Request.Call(new Address("till", till), handler, body, key, "", "", "webhook:psp");
+    return new Request.Invoke(new Address("till", till), handler, body, key, "", "", "webhook:psp");
   }
 
   private static Request roundedReceipt() {
@@ -629,7 +631,8 @@ class WebhookRepeatsTest extends ApiFixture {
 
   /** Gives the call that never reached its object. */
   private Request postAndLose(String route, Delivery meaning) throws IOException {
-    core = r -> r instanceof Request.Call ? Response.problem(ResultCode.UNKNOWN, "lost") : send(r);
+    core =
+        r -> r instanceof Request.Invoke ? Response.problem(ResultCode.UNKNOWN, "lost") : send(r);
     assertThat(post(route, meaning)).isEqualTo(503);
     core = this::send;
     return seen.getLast();

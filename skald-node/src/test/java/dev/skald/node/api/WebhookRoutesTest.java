@@ -198,11 +198,12 @@ class WebhookRoutesTest extends ApiFixture {
   void aFallbackGoesUnderTheEventsKeyAndTheWebhooksName() throws IOException {
     serve(Duration.ofMinutes(2));
     answer(
-        r -> r instanceof Request.Call ? ok("null") : Response.problem(ResultCode.CONFLICT, "no"));
+        r ->
+            r instanceof Request.Invoke ? ok("null") : Response.problem(ResultCode.CONFLICT, "no"));
 
     assertThat(post("raw", "signal-call").body()).isEqualTo("{\"outcome\":\"delivered\"}");
 
-    Request.Call call = (Request.Call) seen.getLast();
+    Request.Invoke call = (Request.Invoke) seen.getLast();
     assertThat(call.idempotencyKey()).isEqualTo("webhook:raw:add:e1");
     assertThat(call.caller()).isEqualTo("webhook:raw");
     assertThat(call.address()).hasToString("till/t1");

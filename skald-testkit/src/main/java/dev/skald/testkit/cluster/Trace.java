@@ -39,7 +39,7 @@ public final class Trace {
   public static String describe(Request request) {
     String detail =
         switch (request) {
-          case Request.Call call -> call.handler() + " " + call.idempotencyKey();
+          case Request.Invoke call -> call.handler() + " " + call.idempotencyKey();
           case Request.Signal signal -> signal.name();
           case Request.Cluster command -> command.verb() + " " + command.subject();
           default -> "";

@@ -114,7 +114,7 @@ class HaltedReplicaTest {
             .orElseThrow();
     byte[] body = Json.write(new Counter.Add("x".repeat(1000)));
     for (int i = 0; i < times; i++) {
-      Request add = Request.call("counter", id, "add", body, id + "-" + cluster.time().micros());
+      Request add = Request.invoke("counter", id, "add", body, id + "-" + cluster.time().micros());
       assertThat(cluster.ask(cluster.node(0), add).status()).isEqualTo(200);
     }
   }

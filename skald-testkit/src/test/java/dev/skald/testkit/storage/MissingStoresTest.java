@@ -93,7 +93,7 @@ class MissingStoresTest {
     int leader = cluster.leaders().get(0).leader();
     Node lagging = cluster.node((leader + 2) % 3);
     Runnable mend = cluster.network().isolate(List.of(lagging.index()));
-    Request add = Request.call("counter", "c", "add", Json.write(new Counter.Add("")), "");
+    Request add = Request.invoke("counter", "c", "add", Json.write(new Counter.Add("")), "");
     assertThat(cluster.ask(cluster.node(leader), add).status()).isEqualTo(200);
     Network.Trap snapshots = holdSnapshots();
     mend.run();
@@ -159,7 +159,7 @@ class MissingStoresTest {
     Node first = cluster.node(leader);
     Node second = cluster.node((leader + 1) % 3);
     cluster.node((leader + 2) % 3).crash();
-    Request add = Request.call("counter", "c", "add", Json.write(new Counter.Add("")), "");
+    Request add = Request.invoke("counter", "c", "add", Json.write(new Counter.Add("")), "");
     for (int i = 0; i < writes; i++, added++) {
       assertThat(cluster.ask(first, add).status()).isEqualTo(200);
     }
@@ -453,7 +453,7 @@ class MissingStoresTest {
   }
 
   private static void add(Cluster cluster, String id, int times, String padding) {
-    Request add = Request.call("counter", id, "add", Json.write(new Counter.Add(padding)), "");
+    Request add = Request.invoke("counter", id, "add", Json.write(new Counter.Add(padding)), "");
     for (int i = 0; i < times; i++) {
       assertThat(cluster.ask(cluster.node(0), add).status()).isEqualTo(200);
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * appended answer, so each record has a chain of links to its keys. Answers of format 5 and earlier
  * have none, and are scanned for until they have all gone.
  */
-final class RecordCalls {
+final class RecordLinks {
   /** Follows a record's name in the keys of its links. No UTF-8 has this byte. */
   private static final int LINK = 0xFF;
 
@@ -52,7 +52,7 @@ final class RecordCalls {
   private boolean allLinked;
   private long nextLook = Long.MIN_VALUE;
 
-  RecordCalls(TurnContext context) {
+  RecordLinks(TurnContext context) {
     this.context = context;
   }
 
@@ -99,7 +99,7 @@ final class RecordCalls {
   }
 
   private void scan(Address object, String record, SortedSet<String> keys) {
-    Key prefix = ClientCalls.keyOf(object, record);
+    Key prefix = Invocations.keyOf(object, record);
     for (Key from = prefix; from != null; ) {
       KeyPage page = context.rows.pageOnce(from, prefix.endOfPrefix(), PAGE);
       page.keys().forEach(row -> keys.add(textOf(row)));

@@ -40,7 +40,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients' calls and reads, and remembers each answer under its idempotency key. */
-final class ClientCalls {
+final class Invocations {
   private static final Response NO_RESULT = Response.ok(new JsonObject().toBytes());
 
   /**
@@ -105,25 +105,25 @@ final class ClientCalls {
   private final TurnContext context;
   private final Journal journal;
   private final Turns turns;
-  private final CallKeys callKeys;
+  private final InvocationKeys invocationKeys;
   private final KeyedRecords records;
 
-  ClientCalls(TurnContext context, Journal journal, Turns turns) {
+  Invocations(TurnContext context, Journal journal, Turns turns) {
     this.journal = journal;
     this.context = context;
     this.turns = turns;
-    callKeys = new CallKeys(context.rows);
+    invocationKeys = new InvocationKeys(context.rows);
     records = new KeyedRecords(context);
   }
 
   /** These requests are about to be run. */
   void expect(List<Request> requests) {
-    callKeys.expect(requests);
+    invocationKeys.expect(requests);
   }
 
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
-  Response call(Address address, Request.Call request) throws Failure {
-    CallKeys.Of keys = callKeys.take(request);
+  Response call(Address address, Request.Invoke request) throws Failure {
+    InvocationKeys.Of keys = invocationKeys.take(request);
     Key key = keys.answer();
     RecordKey record = RecordKey.parse(request.idempotencyKey());
     if (key == null || request.offer() != null) {
@@ -169,7 +169,7 @@ final class ClientCalls {
   }
 
   /** It tells no more of another handler's answer, since the caller may have no right to that. */
-  private static Response outcomeOf(KeyedRecords.Earlier first, Request.Call repeat) {
+  private static Response outcomeOf(KeyedRecords.Earlier first, Request.Invoke repeat) {
     if (first.answer().code().succeeded()) {
       return NO_RESULT;
     }
@@ -188,7 +188,7 @@ final class ClientCalls {
   }
 
   private Response runOrRefuse(
-      ObjectRow object, Request.Call request, RequestBody body, @Nullable RecordKey record)
+      ObjectRow object, Request.Invoke request, RequestBody body, @Nullable RecordKey record)
       throws Failure {
     try {
       return run(object, request, body, record);
@@ -201,17 +201,17 @@ final class ClientCalls {
     }
   }
 
-  private @Nullable Handler handlerOf(Request.Call request) {
+  private @Nullable Handler handlerOf(Request.Invoke request) {
     ObjectModel model = context.catalog.object(request.address().type());
     return model == null ? null : model.handler(request.handler());
   }
 
-  private List<Codec<Object>> codecOf(Request.Call request) {
+  private List<Codec<Object>> codecOf(Request.Invoke request) {
     Handler handler = handlerOf(request);
     return handler == null || !handler.exposed() ? List.of() : List.of(handler.codec());
   }
 
-  private byte @Nullable [] firstBody(Request.Call repeat, Remembered first) throws Failure {
+  private byte @Nullable [] firstBody(Request.Invoke repeat, Remembered first) throws Failure {
     return journal.bodyOf(
         repeat.address(),
         first.entry().number() > 0 ? first.entry() : journalOf(repeat.address()),
@@ -246,7 +246,7 @@ final class ClientCalls {
    */
   private Response run(
       ObjectRow object,
-      Request.Call request,
+      Request.Invoke request,
       @Nullable RequestBody keyed,
       @Nullable RecordKey record)
       throws Failure {
@@ -329,7 +329,8 @@ final class ClientCalls {
         () -> new UserCode.Parsed<>(handler.codec().fromStore(stored), stored));
   }
 
-  private static Entry entry(Request.Call call, byte[] body, Entry.Verdict verdict, byte[] detail) {
+  private static Entry entry(
+      Request.Invoke call, byte[] body, Entry.Verdict verdict, byte[] detail) {
     return new Entry(
         Entry.client(call.caller()), call.handler(), call.idempotencyKey(), body, verdict, detail);
   }

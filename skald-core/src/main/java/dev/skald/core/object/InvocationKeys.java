@@ -9,23 +9,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the keys of the next few calls' rows, and has those rows read together. */
-final class CallKeys {
+final class InvocationKeys {
   /** {@code answer} is null if the call has no idempotency key. */
-  record Of(Request.Call call, Key object, @Nullable Key answer) {
-    private Of(Request.Call call) {
+  record Of(Request.Invoke call, Key object, @Nullable Key answer) {
+    private Of(Request.Invoke call) {
       this(
           call,
           ObjectRow.keyOf(call.address()),
           call.idempotencyKey().isEmpty()
               ? null
-              : ClientCalls.keyOf(call.address(), call.idempotencyKey()));
+              : Invocations.keyOf(call.address(), call.idempotencyKey()));
     }
   }
 
   private final Rows rows;
   private final ArrayDeque<Of> expected = new ArrayDeque<>();
 
-  CallKeys(Rows rows) {
+  InvocationKeys(Rows rows) {
     this.rows = rows;
   }
 
@@ -35,7 +35,7 @@ final class CallKeys {
     List<Key> objects = new ArrayList<>(requests.size());
     List<Key> answers = new ArrayList<>(requests.size());
     for (int i = 0; i < requests.size(); i++) {
-      if (requests.get(i) instanceof Request.Call call) {
+      if (requests.get(i) instanceof Request.Invoke call) {
         Of keys = new Of(call);
         expected.add(keys);
         objects.add(keys.object);
@@ -52,7 +52,7 @@ final class CallKeys {
 
   /** Calls that were expected before this one are taken to have been put off or refused. */
   @SuppressWarnings("ReferenceEquality")
-  Of take(Request.Call call) {
+  Of take(Request.Invoke call) {
     for (Of next; (next = expected.poll()) != null; ) {
       if (next.call == call) {
         return next;

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** What each format has saved of an action's effects, and what may follow that. */
-class TrailFormatsTest {
+class CallProgressFormatsTest {
   private static final String KEY = "call";
 
   @Test
