@@ -342,7 +342,6 @@ an entry says so if its bug is still open. The independent testers are models.
 ## Schedules and time
 
 - [A fast clock that had been set left its ceiling behind](set-clock-leaves-its-ceiling.md)
-- [The feed from a past time missed a saga that had ended after it](feed-from-time-misses-outcome.md)
 - [A short interval lost occurrences](short-interval-drops-occurrences.md)
 - [Occurrences behind a failing schedule never fired](waiting-occurrences-never-fire.md)
 - [A schedule forgot an outage if its first firing afterwards failed](outage-forgotten-after-failed-firing.md)
@@ -381,6 +380,7 @@ an entry says so if its bug is still open. The independent testers are models.
 
 ## Backups
 
+- [One refused arming spoilt a backup's attempt](refused-arming-spoils-backup.md)
 - [A backup to a URL reported success, and stayed on the local disk](backup-to-url-stays-local.md)
 - [A backup held a client's later write and lacked its earlier ones](backup-reorders-client-writes.md)
 - [A damaged file in the backup folder spoilt every later backup](damaged-backup-file-reused.md)
@@ -629,6 +629,7 @@ an entry says so if its bug is still open. The independent testers are models.
 
 ## Listings and the feed
 
+- [The feed from a past time missed a saga that had ended after it](feed-from-time-misses-outcome.md)
 - [The feed skipped changes after a copy was put back](feed-skips-after-copy.md)
 - [A feed's cursor outlived the history that it had read](feed-cursor-survives-folder-copy.md)
 - [The feed skipped entries that a shorter retention had expired](feed-skips-after-retention-rollback.md)

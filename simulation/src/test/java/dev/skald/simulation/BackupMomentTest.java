@@ -102,6 +102,29 @@ class BackupMomentTest {
                 }));
   }
 
+  /** As happens at a node that has yet to hear of the new format, or for want of a leader. */
+  @Test
+  void soTheyAreIfOneShardsArmingIsRefused() {
+    Stage.play(
+        SHARDS,
+        stage ->
+            assertKeepsOrder(
+                stage,
+                new Snapshot.Taker(stage.cluster) {
+                  private boolean refuses = true;
+
+                  @Override
+                  public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+                    if (refuses && requests.getFirst() instanceof Request.Arm) {
+                      refuses = false;
+                      super.ask(requests.subList(1, requests.size()));
+                      throw new IOException("n1 answered 429");
+                    }
+                    return super.ask(requests);
+                  }
+                }));
+  }
+
   @Test
   void aShardThatStandsStillAtTheCutDelaysOnlyTheBackup() {
     Stage.play(

@@ -152,12 +152,13 @@ public final class Backup {
       long dueAt = cluster.millis() + ((LEAST_NOTICE_MILLIS + slowestRoundMillis) << arming);
       long reached = shards.stream().mapToLong(shard -> timesOf(shard).cut()).max().orElseThrow();
       long cut = Math.max(reached + 1, dueAt + usualClockLead());
-      shards = askAll(shards, hash -> new Request.Arm(hash, number, cut));
+      shards = askPatiently(shards, hash -> new Request.Arm(hash, number, cut));
       // A shard that was armed after the time may have run turns that should follow the cut.
       if (cluster.millis() <= dueAt && areArmed(shards, number, cut)) {
         // The clocks may have been read at the end of a round, and an early cut would have to wait.
         cluster.sleep(Math.max(0, dueAt + slowestRoundMillis - cluster.millis()));
-        List<Reached> keepers = awaitCut(shards, cut);
+        // Asking also brings the cut to a shard whose clocks are behind.
+        List<Reached> keepers = askPatiently(shards, hash -> new Request.Cut(hash, cut));
         requireWhole(keepers, number);
         keepers.forEach(this::noteSpares);
         return cluster.awaitEach(keepers, this::awaitSaved);
@@ -185,12 +186,13 @@ public final class Backup {
         .allMatch(each -> each.number() == number && timesOf(each).armed() == cut);
   }
 
-  /** Asking also brings the cut to a shard whose clocks are behind. */
-  private List<Reached> awaitCut(List<Reached> shards, long cut) throws IOException {
+  /** Outlasts a shard's change of leader, or a node that has yet to hear of the format. */
+  private List<Reached> askPatiently(List<Reached> shards, IntFunction<Request.OfCut> request)
+      throws IOException {
     long end = cluster.millis() + PATIENCE_MILLIS;
     while (true) {
       try {
-        return askAll(shards, hash -> new Request.Cut(hash, cut));
+        return askAll(shards, request);
       } catch (IOException silence) {
         if (silence instanceof InterruptedIOException || cluster.millis() >= end) {
           throw silence;
