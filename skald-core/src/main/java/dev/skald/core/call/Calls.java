@@ -1,14 +1,9 @@
 package dev.skald.core.call;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.skald.core.backup.Restores;
-import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.call.pacing.PermitAccount;
 import dev.skald.core.call.pacing.PermitServer;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
-import dev.skald.core.identity.CallKey;
 import dev.skald.core.lease.Lease;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.pace.ServicePace;
@@ -16,13 +11,11 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Resident;
-import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.ServiceModel;
-import dev.skald.model.deploy.Parts;
 import dev.skald.model.wire.Input;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -125,7 +118,7 @@ public final class Calls implements CallIntake {
   private final Outcomes outcomes;
   private final RunnerInquiries inquiries;
   private final Resolutions resolutions;
-  private final LateSteps late = new LateSteps();
+  private final AttemptGate gate;
   private long nextDeadlineCheck;
 
   /** The last reading of the loop's clock. */
@@ -139,6 +132,7 @@ public final class Calls implements CallIntake {
     anyInherited = !resident.isEmpty();
     ages = new KeyAges(context);
     outcomes = new Outcomes(context, ages, this);
+    gate = new AttemptGate(context, ages, outcomes, new LateSteps());
     inquiries = new RunnerInquiries(context);
     resolutions = new Resolutions(context, ages, outcomes, inquiries, this::withoutMark);
     nextDeadlineCheck = ranAt = context.loop.millis();
@@ -310,44 +304,8 @@ public final class Calls implements CallIntake {
   private void mark(Throttle.Choice choice, Listener listener) {
     Throttle throttle = choice.throttle();
     ServiceQueue calls = throttle.calls;
-    CallQueue from = choice.queue();
-    Slot slot = choice.slot();
     Call call = choice.call();
-    if (call.id().status() == CallKey.Status.NAME_TAKEN) {
-      calls.remove(slot);
-      outcomes.refused(calls, call, false, "a call with its name was already made", listener);
-      return;
-    }
-    if (listener.isAbandoned(call)) {
-      calls.remove(slot);
-      outcomes.forget(call, Outcomes.isListed(slot.queue, call));
-      return;
-    }
-    Restores restores = context.restores;
-    String held = restores.whyHeld(call.onlyReads() ? restores.latest() : call.epoch());
-    if (held != null && !ages.mayHaveAnotherKey(call)) {
-      calls.remove(slot);
-      outcomes.list(calls, CallQueue.FAILING, Outcomes.FOR_GOOD, call, held, listener);
-      return;
-    }
-    if (from.holdsOnlyUntried()
-        && call.purpose() == Call.Purpose.STEP
-        && call.stats().mayBeDropped()) {
-      long margin = throttle.marginMillis(choice);
-      if (margin > 0 && listener.deadline(call) - context.passed() < margin) {
-        calls.spill(slot);
-        Key row = requireNonNull(slot.row);
-        late.passOver(
-            calls.lineOf(row).rows, row, Math.max(context.passed(), listener.deadline(call)));
-        return;
-      }
-    }
-    if (outcomes.putOffIfEarly(calls, slot, call, listener)) {
-      return;
-    }
-    if (ages.mayBeForgotten(calls, call)) {
-      calls.remove(slot);
-      holdForItsKey(calls, ages.correct(call), listener);
+    if (gate.stops(choice, listener)) {
       return;
     }
     ActionCode code = calls.codeOf(call.with(call.stats().begun(ages.dateOfAttempt(call))));
@@ -357,28 +315,11 @@ public final class Calls implements CallIntake {
             ? new HttpAttempt(home, choice, code, ranAt, keyMillis)
             : new CodeAttempt(home, choice, code, ranAt, keyMillis);
     flight.prepare();
-    if (Outcomes.hasNoAttemptLeft(call, flight.policy())) {
-      flight.discard();
-      calls.remove(slot);
-      outcomes.giveUp(calls, call, listener); // Another leader began its last attempt.
+    if (gate.stops(choice, flight, ranAt, listener)) {
       return;
     }
-    if (flight.restored && Outcomes.hasLastAttempt(call, flight.policy())) {
-      // A lost cluster may have made them all.
-      flight.discard();
-      calls.remove(slot);
-      holdForItsKey(calls, call.withUnknownKey(), listener);
-      return;
-    }
-    String target = flight.target();
-    Addresses.Address full = target == null ? null : throttle.aim(flight, target, ranAt);
-    if (full != null) {
-      flight.discard();
-      outcomes.putOff(calls, slot, call, full, ranAt, listener);
-      return;
-    }
-    calls.mark(slot, flight.call());
-    throttle.began(flight, from);
+    calls.mark(choice.slot(), flight.call());
+    throttle.began(flight, choice.queue());
     track(flight);
     context.counters.add(Counters.Count.ATTEMPTS, 1);
     context.afterCommit(flight::launch);
@@ -401,31 +342,6 @@ public final class Calls implements CallIntake {
     last.index = flight.index;
     flights.set(last.index, last);
     flights.removeLast();
-  }
-
-  private static String whyNotRepeated(ServiceQueue calls) {
-    return calls.oldestKeyMillis == 0
-        ? "it is not repeated, since "
-            + calls.name
-            + " is not declared to remember keys. If it does, deploy a build that has"
-            + " Service.withKeyLifetime. Otherwise"
-        : "it is no longer repeated, since " + calls.name + " may soon forget its key";
-  }
-
-  private void holdForItsKey(ServiceQueue calls, Call call, Listener listener) {
-    String last = call.stats().lastFailure();
-    String reason =
-        ages.mayHaveAnotherKey(call)
-            ? Restores.KEY_UNKNOWN
-            : whyNotRepeated(calls)
-                + ": look it up there"
-                + (context.restores.doubts(call.epoch())
-                    ? " by what it does, since it may have gone on under other keys after the backup"
-                    : "")
-                + ", and resolve it"
-                + (last.isEmpty() ? "" : ". At its last attempt, " + last);
-    long due = context.time.after(ages.recheckMillis(calls, call));
-    outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
   }
 
   /** Whether any service's calls are still being counted, as they are after a split. */
@@ -580,33 +496,8 @@ public final class Calls implements CallIntake {
     return service(ServiceQueue.serviceOf(row)).calls;
   }
 
-  /** Names the code that the call in this row needs. */
-  public static void partsNeeded(Rows rows, Key row, Consumer<String> needed) {
-    partsNeeded(ServiceQueue.serviceOf(row), rows.require(row, Call::read), needed);
-  }
-
-  /** Names the code that the resident calls need, in a store that no leader runs. */
-  public static void residentNeeds(Rows rows, Consumer<String> needed) {
-    partsNeeded(rows.replay(Resident.Kind.CALLS, ResidentCalls::new), needed);
-  }
-
   public void residentNeeds(Consumer<String> needed) {
-    partsNeeded(resident, needed);
-  }
-
-  private static void partsNeeded(ResidentCalls calls, Consumer<String> needed) {
-    calls.all().forEach(slot -> partsNeeded(slot.service, slot.call, needed));
-  }
-
-  private static void partsNeeded(String service, Call call, Consumer<String> needed) {
-    needed.accept(Parts.action(service, call.action()));
-    Successor successor = call.stats().progress().successor();
-    if (successor != null) {
-      needed.accept(Parts.action(service, successor.action()));
-    }
-    if (call.replyTo() != null) {
-      needed.accept(Parts.handler(call.replyTo().object().type(), call.replyTo().handler()));
-    }
+    CallNeeds.of(resident, needed);
   }
 
   public List<ServiceLevels> levels() {
@@ -721,7 +612,7 @@ public final class Calls implements CallIntake {
     noticePause();
     long now = ranAt;
     throttles.forEach(throttle -> throttle.tick(silenceMillis, now));
-    late.giveBack(context.passed());
+    gate.late().giveBack(context.passed());
     if (now >= nextDeadlineCheck) {
       nextDeadlineCheck = now + DEADLINE_CHECK_MILLIS;
       flights.forEach(flight -> flight.checkDeadline(now));

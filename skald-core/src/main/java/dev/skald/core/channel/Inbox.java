@@ -15,7 +15,6 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,85 +49,16 @@ public final class Inbox {
   private static final int WIDE_WINDOW = 1 << 20;
   private static final int NARROW_WINDOW = 32 << 10;
 
-  /** A receipt waits this long for a parcel to ride on, which is one whole tick. */
-  private static final int TICKS_OWED = 2;
-
-  /** It does not wait if it confirms this much. */
-  private static final int PROMPT_RECEIPT_BYTES = 24 << 10;
-
-  /**
-   * Beyond this many in a tick, receipts wait longer. In a large cluster, nearly every parcel would
-   * otherwise have one of its own.
-   */
-  private static final int RECEIPTS_PER_TICK = 24;
-
-  private static final int MOST_TICKS_LATE = 3;
-  private static final long NEVER = Long.MAX_VALUE;
-  private static final Source[] NO_SOURCES = {};
-
-  /** The receiving end of one channel. */
-  private final class Source {
-    final int shard;
-    final Lane lane;
-    final Marks.Mark mark;
-    long expected;
-    int node;
-
-    // As much of the mark as has committed.
-    long committed;
-    int committedEra;
-
-    /** The highest parcel that has come too early since the last receipt, or -1. */
-    long tooEarly = -1;
-
-    /** Those that came too early, by number. Sent again, they might overtake each other again. */
-    final TreeMap<Long, Input> overtaking = new TreeMap<>();
-
-    int unconfirmedBytes;
-
-    /**
-     * The parcels before this one need a prompt receipt. Later ones are {@link PiggybackWaits
-     * patient}.
-     */
-    long prompt;
-
-    /** Whether its next message was unreadable when it last came. */
-    boolean dropped;
-
-    /** The longest that one of its parcels has taken, since the last receipt. */
-    long delayMillis;
-
-    /** The tick at which its receipt leaves alone, if it is owed a prompt one. */
-    long receiptDue = NEVER;
-
-    /** The tick since which it has been owed a receipt of any kind. */
-    long owedSince = NEVER;
-
-    /** Receipts that count only once more of this channel's parcels have been handled. */
-    final HeldReceipts heldReceipts = new HeldReceipts();
-
-    /** Whether it is in {@link #owed}, where it stays until a tick though its receipt has left. */
-    boolean listed;
-
-    Source(int shard, Lane lane) {
-      this.shard = shard;
-      this.lane = lane;
-      mark = marks.of(shard, lane);
-      committed = expected = mark.handled;
-      committedEra = mark.era;
-    }
-
-    String name() {
-      return "message from shard " + shard + " (" + lane + ")";
-    }
-
-    boolean isOwn() {
-      return shard == context.shard.id();
-    }
-  }
+  private static final IncomingChannel[] NO_SOURCES = {};
 
   private record Arrival(
-      Source source, long number, Input messages, int start, int size, long at, Prefetch rows) {}
+      IncomingChannel source,
+      long number,
+      Input messages,
+      int start,
+      int size,
+      long at,
+      Prefetch rows) {}
 
   private final class Queue {
     final Budget.Account memory;
@@ -177,13 +107,12 @@ public final class Inbox {
   private final Marks marks;
 
   /** By shard, and then by lane. */
-  private final Map<Integer, Source[]> sources = new TreeMap<>();
+  private final Map<Integer, IncomingChannel[]> sources = new TreeMap<>();
 
-  private final Source[] own;
+  private final IncomingChannel[] own;
   private final Queue[] queues;
   private final Queue events;
-  private final List<Source> owed = new ArrayList<>();
-  private long ticks;
+  private final OwedReceipts owed;
   private long liveEventBytes;
   private boolean warnedOfSplit;
 
@@ -191,6 +120,7 @@ public final class Inbox {
   public Inbox(BatchContext context, Outbox outbox) {
     this.context = context;
     this.outbox = outbox;
+    owed = new OwedReceipts(context, this::sendReceipt);
     marks = context.resident(Resident.Kind.INBOX_MARKS, Marks::new);
     own = sourcesOf(context.shard.id());
     queues = Stream.of(Lane.values()).map(lane -> new Queue(useOf(lane))).toArray(Queue[]::new);
@@ -225,7 +155,7 @@ public final class Inbox {
     if (isForHalfOfLostSplit(shard, addressee)) {
       return;
     }
-    Source source = source(shard, lane);
+    IncomingChannel source = source(shard, lane);
     source.node = node;
     source.prompt = addressee.patient() ? source.prompt : Math.max(source.prompt, number + 1);
     noteLive(lane, liveBytes);
@@ -275,7 +205,7 @@ public final class Inbox {
       outbox.receive(receipt, node);
       return;
     }
-    Source replies = source(receipt.destination(), Lane.URGENT);
+    IncomingChannel replies = source(receipt.destination(), Lane.URGENT);
     if (receipt.replies() <= replies.mark.handled) {
       outbox.receive(receipt.withoutReplies(receipt.resendFrom()), node);
       return;
@@ -285,7 +215,7 @@ public final class Inbox {
     replies.heldReceipts.add(receipt);
     if (receipt.replies() > replies.expected) {
       replies.tooEarly = Math.max(replies.tooEarly, receipt.replies() - 1);
-      owe(replies, 1);
+      owed.owe(replies, 1);
     }
   }
 
@@ -293,7 +223,7 @@ public final class Inbox {
    * Moves the mark if either end has lost commits: back to the first number that the sender uses
    * again, or on to the first parcel that it still has. Gives false for a parcel of a past era.
    */
-  private boolean align(Source source, long confirmed, Restarts restarts) {
+  private boolean align(IncomingChannel source, long confirmed, Restarts restarts) {
     context.followHistory(); // The parcel may come from a shard that has just gone back.
     int era = restarts.era();
     Marks.Mark mark = source.mark;
@@ -307,21 +237,21 @@ public final class Inbox {
     return era == mark.era;
   }
 
-  private void moveMark(Source source, int era, long handled, boolean keepsPart) {
+  private void moveMark(IncomingChannel source, int era, long handled, boolean keepsPart) {
     Queue queue = queues[source.lane.ordinal()];
     source.overtaking.values().forEach(kept -> queue.overtakingBytes -= overtakingCost(kept));
     source.overtaking.clear();
     source.heldReceipts.clear();
     marks.move(source.mark, era, handled, keepsPart ? source.mark.handledBytes : 0);
     forgetQueued(source);
-    if (source.isOwn()) {
+    if (source.own) {
       source.committedEra = era; // The sender's backlog commits with the mark.
       return;
     }
     context.afterEventualCommit(
         () -> {
           source.committedEra = era;
-          confirm(source, handled, 0, false);
+          owed.confirm(source, handled, 0, false);
         });
   }
 
@@ -340,7 +270,7 @@ public final class Inbox {
   }
 
   private void queue(
-      Source source,
+      IncomingChannel source,
       long number,
       long confirmed,
       Restarts restarts,
@@ -365,7 +295,7 @@ public final class Inbox {
     queue.charge();
   }
 
-  private void queueIfNext(Source source, long number, Predecessor first, Input frame) {
+  private void queueIfNext(IncomingChannel source, long number, Predecessor first, Input frame) {
     Lane lane = source.lane;
     boolean early = first.parcels() > 0 && source(first.source(), lane).expected < first.parcels();
     Queue queue = queues[lane.ordinal()];
@@ -391,7 +321,7 @@ public final class Inbox {
       if (early || number > source.expected) {
         source.tooEarly = Math.max(source.tooEarly, number);
       }
-      owe(source, 1); // Its sender is repeating itself, or should be.
+      owed.owe(source, 1); // Its sender is repeating itself, or should be.
     }
   }
 
@@ -439,14 +369,20 @@ public final class Inbox {
     }
   }
 
-  private Source source(int shard, Lane lane) {
+  private IncomingChannel source(int shard, Lane lane) {
     return sourcesOf(shard)[lane.ordinal()];
   }
 
-  private Source[] sourcesOf(int shard) {
-    Source[] lanes = sources.get(shard);
+  private IncomingChannel[] sourcesOf(int shard) {
+    IncomingChannel[] lanes = sources.get(shard);
     if (lanes == null) {
-      lanes = Stream.of(Lane.values()).map(lane -> new Source(shard, lane)).toArray(Source[]::new);
+      lanes =
+          Stream.of(Lane.values())
+              .map(
+                  lane ->
+                      new IncomingChannel(
+                          shard, lane, marks.of(shard, lane), shard == context.shard.id()))
+              .toArray(IncomingChannel[]::new);
       sources.put(shard, lanes);
     }
     return lanes;
@@ -474,7 +410,7 @@ public final class Inbox {
     boolean room = !onlyLive || liveEventBytes > 0;
     while (room && queue.ready()) {
       Arrival arrival = queue.arrivals.element();
-      Source source = arrival.source();
+      IncomingChannel source = arrival.source();
       WorkInvariant.HANDLED_IN_ORDER.check(
           arrival.number() == source.mark.handled,
           "number %d came when %d was next",
@@ -508,7 +444,7 @@ public final class Inbox {
         room = context.hasRoom() && (!onlyLive || liveEventBytes > 0);
       }
       outbox.answer(Outbox.NO_SHARD);
-      boolean patient = source.mark.handled >= source.prompt && !source.isOwn();
+      boolean patient = source.mark.handled >= source.prompt && !source.own;
       Marks.Mark mark = source.mark;
       if (messages.remaining() > 0) {
         marks.move(mark, mark.era, mark.handled, messages.position() - arrival.start());
@@ -529,13 +465,14 @@ public final class Inbox {
     }
   }
 
-  private void confirmOnceCommitted(Source source, long handled, int bytes, boolean patient) {
-    if (source.isOwn()) {
+  private void confirmOnceCommitted(
+      IncomingChannel source, long handled, int bytes, boolean patient) {
+    if (source.own) {
       // The sender's backlog commits with the mark, so it can be told at once.
       source.committed = handled;
       sendReceipt(source);
     } else {
-      context.afterEventualCommit(() -> confirm(source, handled, bytes, patient));
+      context.afterEventualCommit(() -> owed.confirm(source, handled, bytes, patient));
     }
   }
 
@@ -554,7 +491,7 @@ public final class Inbox {
 
   /** Forgets a parcel from {@code at} on, and those behind it. Their sender still has them. */
   private void drop(Arrival arrival, int at, BadMessageException cause) {
-    Source source = arrival.source();
+    IncomingChannel source = arrival.source();
     if (source.dropped) {
       blocked.accept(source.name(), cause); // It was not merely damaged on its way.
     } else {
@@ -565,38 +502,13 @@ public final class Inbox {
     forgetQueued(source);
   }
 
-  private void forgetQueued(Source source) {
+  private void forgetQueued(IncomingChannel source) {
     Queue queue = queues[source.lane.ordinal()];
     queue.ahead.clear();
     queue.arrivals.removeIf(queued -> queued.source().equals(source));
     queue.bytes = queue.arrivals.stream().mapToLong(Arrival::size).sum();
     queue.charge();
     source.expected = source.mark.handled;
-  }
-
-  private void confirm(Source source, long handled, int bytes, boolean patient) {
-    source.committed = handled;
-    source.unconfirmedBytes += bytes;
-    if (source.unconfirmedBytes >= PROMPT_RECEIPT_BYTES) {
-      sendReceipt(source);
-    } else if (patient) {
-      owe(source);
-    } else {
-      owe(source, TICKS_OWED);
-    }
-  }
-
-  private void owe(Source source, int withinTicks) {
-    source.receiptDue = Math.min(source.receiptDue, ticks + withinTicks);
-    owe(source);
-  }
-
-  private void owe(Source source) {
-    source.owedSince = Math.min(source.owedSince, ticks);
-    if (!source.listed) {
-      source.listed = true;
-      owed.add(source);
-    }
   }
 
   /**
@@ -606,16 +518,16 @@ public final class Inbox {
   void writeReceipts(int shard, int node, Output frame) {
     int count = frame.size();
     frame.u8(0);
-    for (Source source : sources.getOrDefault(shard, NO_SOURCES)) {
-      if (source.owedSince != NEVER && source.node == node) {
+    for (IncomingChannel source : sources.getOrDefault(shard, NO_SOURCES)) {
+      if (source.owedSince != IncomingChannel.NEVER && source.node == node) {
         takeReceipt(source).writeTo(frame).array()[count]++;
       }
     }
   }
 
-  private void sendReceipt(Source source) {
+  private void sendReceipt(IncomingChannel source) {
     Receipt receipt = takeReceipt(source);
-    if (source.isOwn()) {
+    if (source.own) {
       outbox.receive(receipt, source.node);
     } else {
       Output frame = Frames.start(Frames.Kind.RECEIPT, source.shard, 32);
@@ -623,13 +535,13 @@ public final class Inbox {
     }
   }
 
-  private Receipt takeReceipt(Source source) {
+  private Receipt takeReceipt(IncomingChannel source) {
     long resendFrom = source.tooEarly >= source.expected ? source.expected : -1;
     long delayMillis = source.delayMillis;
     source.delayMillis = 0;
     source.tooEarly = -1;
     source.unconfirmedBytes = 0;
-    source.receiptDue = source.owedSince = NEVER;
+    source.receiptDue = source.owedSince = IncomingChannel.NEVER;
     return new Receipt(
         context.shard.id(),
         context.shard.end(),
@@ -641,7 +553,7 @@ public final class Inbox {
         (int) excessMillis(),
         (int) delayMillis,
         source.expected > source.mark.handled,
-        source.lane == Lane.STEPS && !source.isOwn() ? outbox.patientRepliesTo(source.shard) : 0);
+        source.lane == Lane.STEPS && !source.own ? outbox.patientRepliesTo(source.shard) : 0);
   }
 
   /** For how long no new work should come this way, or 0 unless live work congests it. */
@@ -669,31 +581,10 @@ public final class Inbox {
   }
 
   public void tick() {
-    ticks++;
     long now = context.loop.millis();
     for (Queue queue : queues) {
       queue.congestion.observe(now, queue.delayMillis(now));
     }
-    int sent = 0;
-    for (Source source : owed) {
-      if (source.receiptDue == NEVER && source.owedSince != NEVER) {
-        linger(source);
-      }
-      if (ticks - source.receiptDue >= (sent < RECEIPTS_PER_TICK ? 0 : MOST_TICKS_LATE)) {
-        sendReceipt(source);
-        sent++;
-      }
-      source.listed = source.owedSince != NEVER;
-    }
-    owed.removeIf(source -> !source.listed);
-  }
-
-  /** A patient parcel's receipt at last leaves among a batch's outputs, and shares their writes. */
-  private void linger(Source source) {
-    if (!context.batch.flowing()) {
-      source.receiptDue = source.owedSince + TICKS_OWED;
-    } else if (ticks - source.owedSince == PiggybackWaits.RECEIPT_TICKS) {
-      context.batch.alongside(() -> sendReceipt(source));
-    }
+    owed.tick();
   }
 }

@@ -1,5 +1,6 @@
 package dev.skald.core.leader;
 
+import dev.skald.core.call.CallNeeds;
 import dev.skald.core.call.Calls;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
@@ -64,7 +65,7 @@ public final class CodeCensus {
   public static void forEach(Rows rows, Consumer<String> needed) {
     SagaNeeds.ofResident(rows, needed);
     Outbox.forEachResident(rows, message -> StoredWork.partsNeeded(message, needed));
-    Calls.residentNeeds(rows, needed);
+    CallNeeds.ofResident(rows, needed);
     StoredWork.residentNeeds(rows, needed);
     for (Table table : Stream.concat(TABLES.stream(), Stream.of(Table.OUTBOX)).toList()) {
       Key start = Key.of(table.key());
@@ -148,7 +149,7 @@ public final class CodeCensus {
   private static void visit(Rows rows, Table table, Key key, Consumer<String> needed) {
     switch (table) {
       case SAGA_INPUT -> SagaNeeds.ofSpilled(rows, Address.read(key.from(Table.OWNER_AT)), needed);
-      case CALL -> Calls.partsNeeded(rows, key, needed);
+      case CALL -> CallNeeds.ofRow(rows, key, needed);
       case OUTBOX ->
           Outbox.forEachStored(rows, key, message -> StoredWork.partsNeeded(message, needed));
       default -> StoredWork.partsNeeded(rows, table, key, needed);

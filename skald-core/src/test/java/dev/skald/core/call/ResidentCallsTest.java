@@ -155,7 +155,7 @@ class ResidentCallsTest {
   /** As a replay finds them. */
   private int resident() {
     List<String> needs = new ArrayList<>();
-    Calls.residentNeeds(context.rows, needs::add);
+    CallNeeds.ofResident(context.rows, needs::add);
     return needs.size();
   }
 }
