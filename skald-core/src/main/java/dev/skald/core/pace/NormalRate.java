@@ -13,6 +13,12 @@ final class NormalRate {
   /** An average that has faded to this many calls is dropped, or it would be saved for ever. */
   private static final double FADED = 0.05;
 
+  /** A rate is young until it has had so many calm seconds. */
+  private static final int YOUNG_SECONDS = 3;
+
+  /** A stall and its rush cancel in an average of so many seconds. */
+  private static final double UNEVEN_SECONDS = 6;
+
   private static final int NONE = -1;
 
   private double perSecond;
@@ -24,10 +30,12 @@ final class NormalRate {
   private int pending = NONE;
 
   private double missed;
+  private int calmSecondsNeeded;
 
   NormalRate(double saved) {
     perSecond = saved;
     seconds = saved == 0 ? 0 : Math.max(INHERITED_SECONDS, INHERITED_CALLS / saved);
+    calmSecondsNeeded = saved == 0 ? YOUNG_SECONDS : 0;
   }
 
   double perSecond() {
@@ -43,13 +51,24 @@ final class NormalRate {
     pending = NONE;
   }
 
+  /** A young rate learns from the cluster's own stalls too, since calm may be long in coming. */
+  void addUneven(int calls, double inSeconds) {
+    skipSecond();
+    if (calmSecondsNeeded > 0) {
+      seconds = Math.min(seconds, UNEVEN_SECONDS) + inSeconds;
+      perSecond += (calls - perSecond * inSeconds) / seconds;
+    }
+  }
+
   void addSecond(int calls, double mostSeconds) {
     missed = calls == 0 ? missed + perSecond : 0;
     if (pending == 0 && (missed >= MISSED_WHEN_IDLE || evidence() < FADED)) {
       perSecond = seconds = 0;
+      calmSecondsNeeded = YOUNG_SECONDS;
     } else if (pending > 0 || (pending == 0 && seconds > 0)) {
       seconds = Math.min(seconds + 1, mostSeconds);
       perSecond += (pending - perSecond) / seconds;
+      calmSecondsNeeded = Math.max(0, calmSecondsNeeded - 1);
     }
     pending = calls;
   }

@@ -26,6 +26,7 @@ public final class Pacer {
 
   // What the pace has yet to be told.
   private int arrivals;
+  private int delays;
   private int refusals;
   private int marks;
   private int launches;
@@ -140,6 +141,7 @@ public final class Pacer {
   public boolean arrived(long age, long now) {
     boolean delayed = now - age < delayedUntil;
     arrivals += delayed ? 0 : 1;
+    delays += delayed ? 1 : 0;
     return !delayed;
   }
 
@@ -180,10 +182,10 @@ public final class Pacer {
   /** Tells the pace what the shard has done. */
   public void advance(long now) {
     synchronized (pace) {
-      member.calls += arrivals;
+      member.calls += arrivals + delays;
       pace.refusing |= refusals > 0;
       pace.advance(arrivals + refusals, marks, launches, now);
-      arrivals = refusals = marks = launches = 0;
+      arrivals = delays = refusals = marks = launches = 0;
     }
   }
 
@@ -215,8 +217,8 @@ public final class Pacer {
     }
     synchronized (pace) {
       advance(now);
-      member.cutOff = silence > HOLD_UP_MILLIS;
-      pace.disturbed |= member.cutOff;
+      member.silenceMillis = silence;
+      pace.disturbed |= silence > HOLD_UP_MILLIS;
       pace.serviceSlow |= applies() && overdue > ownRate * HOLD_UP_MILLIS / 1000;
       pace.serviceFull |= serviceFull;
       pace.setBacklog(member, backlog);

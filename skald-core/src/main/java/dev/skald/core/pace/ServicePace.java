@@ -70,8 +70,8 @@ public final class ServicePace {
     final NormalRate normal;
     int calls;
 
-    /** Whether another shard is leaving its messages unconfirmed just now. */
-    boolean cutOff;
+    /** For how long another shard has left its messages unconfirmed. */
+    long silenceMillis;
 
     Backlog backlog = Backlog.NONE;
 
@@ -327,11 +327,13 @@ public final class ServicePace {
     int arrived = 0;
     int behind = 0;
     long age = EXPLAINED_MILLIS;
+    long silence = 0;
     boolean sound = false;
     for (Member member : members) {
       arrived += member.calls;
       behind += member.backlog.calls();
       age = Math.max(age, member.backlog.millis());
+      silence = Math.max(silence, member.silenceMillis);
       sound |= member.backlog.sound();
     }
     outgrown = applies && behind > 0 && (outgrown || behind > usual() * age / 1000);
@@ -339,27 +341,35 @@ public final class ServicePace {
       burstRate = Math.max(rate, burstRate) * (sound && !serviceSlow ? SPEED_UP : 1);
     }
     if (!recovering) {
-      boolean burst = demand - 3 * Math.sqrt(demand) > normal;
+      // Neither chance nor the rush after a hold-up that is no fault makes a burst.
+      boolean burst = demand - 3 * Math.sqrt(demand) > normal * (1000 + HOLD_UP_MILLIS) / 1000;
       // A backlog's rate never falls, or refusals for its sake would slow it further.
       double held = backlog || outgrown ? Math.max(rate, burstRate) : 0;
       burstRate = Math.max(held, burst && !serviceSlow ? demand : 0);
     }
     // A first rate may be learnt in trouble, but not while part of the load is cut off.
-    boolean calm = applies ? !disturbed && !serviceSlow : members.stream().noneMatch(m -> m.cutOff);
+    boolean calm = applies ? !disturbed && !serviceSlow : silence < 1000;
     skipped = calm ? 0 : skipped + 1;
     double seconds = Math.clamp(CALLS_AVERAGED / normal, LEAST_SECONDS, MOST_SECONDS);
     // The rate is what a backlog drains by, so it does not fall until that has gone.
     boolean kept = applies && behind > normal && arrived < STARVED * normal;
+    boolean onlyUneven =
+        applies
+            && !(afterOutage || serviceSlow || serviceFull || refusing)
+            && silence < OUTAGE_MILLIS;
+    long late = now - secondEnd > HOLD_UP_MILLIS ? now - secondEnd : 0;
     for (Member member : members) {
       if (!kept && (skipped == 0 || skipped > MOST_SECONDS_SKIPPED)) {
         member.normal.addSecond(member.calls, seconds);
+      } else if (!kept && onlyUneven) {
+        member.normal.addUneven(member.calls, 1 + late / 1000.0);
       } else {
         member.normal.skipSecond();
       }
       member.calls = 0;
     }
     addUp();
-    secondEnd = (now - secondEnd > HOLD_UP_MILLIS ? now : secondEnd) + 1000;
+    secondEnd += late + 1000;
     demand = 0;
     refused = refusing;
     disturbed = serviceSlow = serviceFull = refusing = false;

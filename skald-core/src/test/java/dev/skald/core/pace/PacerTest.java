@@ -2,7 +2,6 @@ package dev.skald.core.pace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.testsupport.OpenBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -141,10 +140,18 @@ class PacerTest {
     }
     pacer = new Pacer(newPace(), pacer.state(now), 5000, 1, now);
 
-    OpenBug.expect(
-        "A first rate rests on one second, and only calm ones correct it",
-        () -> assertThat(pacer.pace()).isLessThan(2.0 * RATE),
-        () -> assertThat(pacer.pace()).isBetween(2.3 * RATE, 2.6 * RATE));
+    assertThat(pacer.pace()).isBetween(1.8 * RATE, 2.0 * RATE);
+  }
+
+  @Test
+  void theRushAfterAHoldUpThatIsNoFaultDoesNotRaiseABacklogsPace() {
+    backlog = true;
+    run(4800, RATE);
+    run(200, 0);
+    run(200, 2 * RATE);
+    run(5000, RATE);
+
+    assertThat(pacer.pace()).isLessThan(1.45 * RATE);
   }
 
   @Test
