@@ -1,7 +1,8 @@
 # Bugs
 
 Each bug since 0.2.0 has a file of its own, named for it: who found it, how it showed, its cause, the fix and the test. A few were made by an earlier fix, and
-an entry says so if its bug is still open. The independent testers are models.
+an entry says so if its bug is still open. The independent testers are models. [`reports`](reports) has a hundred of their reports as they were written,
+before any fix. Each is named for its check in `checks/finds`.
 
 ## Storage
 

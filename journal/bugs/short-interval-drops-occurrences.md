@@ -13,7 +13,7 @@ turns with the others.
 | --- | --- |
 | Refuse periods under 150 ms | It hides the same loss behind a slow handler or a burst of reminders. |
 | Merge whatever is over some seconds late | A backlog at 09:00 is that late with no outage. |
-| Never merge | It is what the brief says, but the manual promises merging, and programs rely on it: a sweep each second would run 86,400 times after a day's stop. |
+| Never merge | It is what Tidewell asks for, but the manual promises merging, and programs rely on it: a sweep each second would run 86,400 times after a day's stop. |
 | Have each leader remember the gap before it | Leaders often change again just after a restart, and the second would know of no gap. |
 
 **Cost.** A handler that is slower than its own period now falls ever further behind, where it used to skip. That test for an outage also caught [a backlog](split-in-backlog-drops-occurrences.md) and [a slow clock](slow-clock-drops-occurrences.md), and has been replaced.

@@ -4,7 +4,7 @@ Found by an independent tester. It is a regression: 0.4.0 bills nothing twice, t
 
 **Harm.** A loan was billed instalments 1 and 1, in place of 1 and 2, and nothing was listed. Seen in 2 runs of 2.
 
-**Promise.** The brief: schedules fire exactly once in effect, while nodes crash. 0.4.0's manual says that using a name again replaces the schedule. objects.md now says that late occurrences fire with the old event, but here the second comes after the firing that replaced it.
+**Promise.** Tidewell's requirement: schedules fire exactly once in effect, while nodes crash. 0.4.0's manual says that using a name again replaces the schedule. objects.md now says that late occurrences fire with the old event, but here the second comes after the firing that replaced it.
 
 **Trigger.** A cron's handler sets a cron under its own name, as for the next instalment or the end of a trial. An outage spans two of its times.
 
