@@ -309,8 +309,8 @@ def liveness(h, check, plan):
         check.facts["gap by fault, s"] = by_fault = {}
         for fault, following in zip(faults, [event["t"] for event in faults[1:]] + [end]):
             by_fault[fault["name"]] = gap = round(max(gap for gap, _, b in gaps if fault["t"] < b <= following) / 1e6, 2)
-            if fault["name"] in TAKEOVER or (plan.replicas == 5 and fault["name"] in TAKEOVER_OF_FIVE):  # Probes are 0.2 s apart, and two in a row may go to the faulty node.
-                check("live: a new leader within 2 s", gap < 2.6, fault, gap)
+            if fault["name"] in TAKEOVER or (plan.replicas == 5 and fault["name"] in TAKEOVER_OF_FIVE):  # Probes are 0.2 s apart.
+                check("live: a new leader within 2 s", gap < 2.2, fault, gap)
             elif fault["name"] == "home_cut_off":
                 check("live: another region leads within 5 s", gap < 5, fault, gap)
 
