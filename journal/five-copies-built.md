@@ -105,4 +105,4 @@ Five real nodes on three crowded cores were also overloaded for 15 s, once with 
 
 ## Not built
 
-The witness for a planned restart of three copies. It closes half of that window, and part of its safety rests on argument.
+The witness for a planned restart of three copies. [The model](five-copies.md#a-planned-restart-with-three-copies) shows it safe against an old disk, but it closes only half of that window, and no design can close all of it.

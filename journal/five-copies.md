@@ -97,7 +97,8 @@ The bounds are the entries in a log, the elections and the restarts in a run, an
 | quick search | copies | bounds | with | states | flaws found |
 | --- | --- | --- | --- | --- | --- |
 | `5-to-4` | 5 to 4 | 2, 0, 1, 1 |  | 20,679 |  |
-| `clean-stop` | 3 | 3, 0, 3, 1 | One witness; members left out and taken back | 123,532 | `RECORD_AT_BOTH` 13,515; `RECORD_ON_DISK` 245,968; `WITNESS_OUT` 94,568 |
+| `clean-stop` | 3 | 3, 0, 3, 1 | One witness; members left out and taken back | 171,250 | `RECORD_AT_BOTH` 13,494; `RECORD_ON_DISK` 237,330; `WITNESS_OUT` 94,568; `LATE_RECORD` 34,083; `ANY_WITNESS_RUN` 708,331 |
+| `heal-clean-stop` | 3 | 3, 1, 1, 1 | One clean stop; any node but its witness may die | 11,595 | `WITNESS_DIES` 16 |
 | `one-out` | 5 | 2, 0, 2, 2 | Members left out and taken back; one out at first | 679,835 | `ONE_PROOF` 86,514 |
 | `heal-two-wiped` | 5 | 2, 0, 2, 2 | Only lost data; members left out and taken back; faults on 2, of which up to 2 may die | 194,305 | `NO_PROOFS` 23; `DEAD_BLOCK_RETURN` 23 |
 | `heal-one-restart` | 5 | 2, 0, 1, 1 | Lost data too; members left out and taken back; faults on 2, of which up to 2 may die | 12,183 |  |
@@ -124,7 +125,7 @@ The bounds are the entries in a log, the elections and the restarts in a run, an
 | `long-two-old` | 5 | 2, 1, 2, 2 |  | 5,311,185 |  |
 | `5-to-4-elect` | 5 to 4 | 3, 1, 1, 1 |  | 5,592,613 |  |
 | `heal-5-to-4` | 5 to 4 | 3, 1, 1, 1 | Faults on 1, which may die | 2,622,109 |  |
-| `long-clean-stop` | 3 | 3, 1, 4, 1 | One witness; members left out and taken back | 6,231,445 |  |
+| `long-clean-stop` | 3 | 3, 1, 4, 1 | One witness; members left out and taken back | 8,534,629 |  |
 | `after-5-to-4` | 5 to 4 | 2, 0, 2, 2 | Faults only after the move; only lost data | 23,382 | `TWO_HOLDERS` 4,122,290 |
 | `three-restarts` | 5 | 2, 0, 3, 2 |  | 4,664,886 |  |
 | `heal-two-bad` | 5 | 2, 0, 2, 2 | Lost data too; members left out and taken back; faults on 2, of which up to 2 may die | 791,618 |  |
@@ -185,7 +186,9 @@ While X restarts for a deploy, Z may die. X and Y then wait for Z, though X stop
 | Both peers keep the record, and either vouches, once, for a log that matches it (`RECORD_AT_BOTH`) | **Loses a commit,** with one old disk |
 | One peer is the witness, and keeps the record on disk (`RECORD_ON_DISK`) | Loses a commit. X uses the record. The witness goes back, which revives the record, and catches up. X commits with Z, goes back, and uses it again. |
 | One witness keeps it in memory, and may be a member that is out (`WITNESS_OUT`) | Loses a commit. X rejoins on Z's proof that the witness is out, so the record is never used up. X commits with Z, goes back, and uses it. |
-| **One witness, which X's log counts, keeps it in memory** | **Safe,** in the searches `clean-stop` and `long-clean-stop`. It closes half the window. |
+| The witness takes a record whenever it arrives (`LATE_RECORD`) | Loses a commit. The record is delayed, and X rejoins the usual way. X commits with Z, the record arrives, and X goes back and uses it. |
+| It refuses a record that a probe has overtaken, but takes one that was sent to its own earlier run (`ANY_WITNESS_RUN`) | Loses a commit in the same way, since a restart of the witness forgets the probe. |
+| **One witness, which X's log counts, keeps it in memory, and refuses both** | **Safe,** in the searches `clean-stop` and `long-clean-stop`. It closes half the window: `heal-clean-stop` finds no dead end if the other peer dies, and one at once if the witness does (`WITNESS_DIES`). |
 
 The first counterexample:
 
@@ -200,10 +203,11 @@ That covers a stop that is committed to the log, and one that is signed or numbe
 The safe design, in full:
 
 - X must have caught up. It syncs, stops acknowledging and voting, and sends the record to one peer that its log counts.
-- The witness drops the record when it restarts, and at the first probe from any new run of X, which it answers with the record. It must refuse a record that arrives after such a probe, or that was meant for an earlier run of its own. The model delivers records at once, so that sentence rests on argument.
-- That answer ends X's round. The floor and the bar are the greater of the record's and the witness's own.
+- The witness drops the record when it restarts, and at the first probe from any new run of X, which it answers with the record. It must refuse a record that arrives after such a probe, or that was meant for an earlier run of its own. Runs have no order, so it must remember every run that another has followed.
+- That answer ends X's round. The bar is the greater of the record's and the witness's own, **and ignores what the other peer has reported.** The model first kept that too, which was safe but closed less than half: Z reports an entry that only it has, and dies, and nobody can reach X's bar.
 
-It helps only if the peer that dies is not the witness, and the shard is still down until X is back. We built five copies instead, which close the whole window.
+It helps only if the peer that dies is not the witness, and the shard is still down until X is back. It would add a message, a third way to end a round and five rules, each of which loses commits or waits for ever if it is broken.
+We built five copies instead, which close the whole window.
 
 ## What assumed three
 

@@ -35,6 +35,10 @@
 #define RECORD_AT_BOTH 23    /* Both peers record a clean stop, and either can vouch for it. */
 #define RECORD_ON_DISK 24    /* The one witness keeps its record through a restart. */
 #define WITNESS_OUT 25       /* The witness may be a member that is out. */
+#define LATE_RECORD 26       /* It takes a record that the replica's next probe has overtaken. */
+#define ANY_WITNESS_RUN 27   /* It takes a record that was sent to an earlier run of its own. */
+/* With this one, the design in clean-stop.pml waits for ever. */
+#define WITNESS_DIES 28      /* The host that dies during the restart is the witness. */
 hidden byte FLAW;
 
 /*
@@ -84,7 +88,7 @@ typedef Replica {
   byte lost;                 /* It knows that it has lost data, and has not caught up since. */
   byte storeless;            /* It still has its log, which it clears when it joins. */
   byte generation, founder;
-  byte stopTerm, stopEnd, stopSpent; /* The record of a peer's clean stop. */
+  byte stopTerm, stopEnd, stopState; /* The record of a peer's clean stop. */
   byte termAt[ROOM];         /* The log, from index 1. */
   byte votes;
   byte heard, heardLost;     /* Who has reported in this round, and which of them had lost data. */
@@ -547,7 +551,7 @@ inline done() {
        !level(n, p) -> appendEntries(n, p); done() } \
   excludes(n, p) handsOver(n, p) stopsCleanly(n, p)
 
-#ifdef ONLY_LOSS
+#if defined(ONLY_LOSS) || (defined(CLEAN_STOP) && defined(HEALING))
 #define OTHER_RESTARTS false
 #else
 #define OTHER_RESTARTS true

@@ -141,10 +141,13 @@ inline heal() {
   assert(healed)
 }
 
+/* The nodes that were told of a clean stop. */
+#define witnesses ((r[0].stopOf > 0) | (r[1].stopOf > 0) << 1 | (r[2].stopOf > 0) << 2)
+
 inline checkHealing() {
   for (choice : 0 .. (1 << NODES) - 1) {
     if
-    :: (choice & ~victims) == 0 && count(choice) <= DEATHS ->
+    :: (choice & ~victims) == 0 && count(choice) <= DEATHS && ((choice & witnesses) == 0 || FLAW == WITNESS_DIES) ->
        dead = choice | down;
        c_code { SAVE(); };
        heal();
