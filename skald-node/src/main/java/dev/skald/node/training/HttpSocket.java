@@ -63,7 +63,11 @@ final class HttpSocket implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
-    socket.close();
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException harmless) {
+      // The descriptor is freed all the same.
+    }
   }
 }
