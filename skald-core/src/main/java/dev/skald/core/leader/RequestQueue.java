@@ -90,10 +90,18 @@ final class RequestQueue {
       this.requests = requests;
       this.bytes = bytes;
       responses = new Response[requests.size()];
-      callsWithoutKeys =
-          requests.getFirst() instanceof Request.Invoke // This spares each start a stream.
-              && requests.stream().allMatch(Request.Invoke.class::isInstance)
-              && !requests.stream().allMatch(Request::repeatable);
+      callsWithoutKeys = areCallsWithoutKeys(requests);
+    }
+
+    private static boolean areCallsWithoutKeys(List<Request> requests) {
+      boolean any = false;
+      for (Request request : requests) {
+        if (!(request instanceof Request.Invoke call)) {
+          return false;
+        }
+        any |= !call.repeatable();
+      }
+      return any;
     }
 
     void answer(int position, Response response) {

@@ -34,7 +34,10 @@ final class ChangeSorter {
 
   /** Sorts a stretch whose keys agree in their first {@code depth} bytes. */
   private void sort(int from, int to, int depth) {
-    if (to - from <= FEW || depth > DEEPEST) {
+    if (to - from <= FEW) {
+      sortByInsertion(from, to);
+      return;
+    } else if (depth > DEEPEST) {
       sortByWholeKeys(from, to);
       return;
     }
@@ -55,6 +58,18 @@ final class ChangeSorter {
         }
         tieStart = i;
       }
+    }
+  }
+
+  private void sortByInsertion(int from, int to) {
+    for (int next = from + 1; next < to; next++) {
+      long place = places[next];
+      ChangeIndex.Change change = changes.apply(place);
+      int at = next;
+      for (; at > from && compare(changes.apply(places[at - 1]), change) > 0; at--) {
+        places[at] = places[at - 1];
+      }
+      places[at] = place;
     }
   }
 
