@@ -33,6 +33,7 @@ final class CommitSpacing {
   private long quickCommitNanos;
 
   private double overlap;
+  private double shortage;
   private long widthNanos;
   private boolean alarmSet;
 
@@ -46,11 +47,16 @@ final class CommitSpacing {
     long excess = Math.min(nanos, LONGEST_NANOS) - quickCommitNanos;
     quickCommitNanos += excess / (excess < 0 ? 4 : 32);
     overlap += ((awaited ? 1 : 0) - overlap) / 16;
-    double times = MOST_COMMIT_TIMES * Math.min(1, loop.coreShortage() / FULL_SHORTAGE);
-    widthNanos = Math.min(LONGEST_NANOS, (long) (times * quickCommitNanos));
+    shortage = Math.min(1, loop.coreShortage() / FULL_SHORTAGE);
+    widthNanos = Math.min(LONGEST_NANOS, (long) (MOST_COMMIT_TIMES * shortage * quickCommitNanos));
     if (beat != null) {
       beat.want(widthNanos, loop.nanos());
     }
+  }
+
+  /** Whether the host was fully short of CPU at the last commit. */
+  boolean isShortOfCpu() {
+    return shortage == 1;
   }
 
   private long spaceNanos(long ageNanos) {

@@ -23,6 +23,13 @@ public final class OpenBatch {
   private static final int BULK_BYTES = NEW_WORK_BYTES / 2;
 
   /**
+   * On a host that is short of CPU, bulk work stops here in a batch that is awaited. Most of its
+   * cost falls on followers and stores, where the scheduler can't charge it. That slows commits,
+   * and so slows it. See journal/the-whole-peak.md.
+   */
+  private static final int SHARED_BULK_BYTES = 128 << 10;
+
+  /**
    * While turns are waiting for the loop, a batch stays open for up to this long. A busy loop would
    * otherwise make many small commits, just when it can least afford them.
    */
@@ -50,6 +57,7 @@ public final class OpenBatch {
   private long sealedBytes;
   private long openedAt;
   private boolean awaited;
+  private boolean bulkOverdue;
 
   /** Whether, at the last tick, it already had something in it that must not wait longer. */
   private boolean stale;
@@ -132,7 +140,18 @@ public final class OpenBatch {
   public boolean takes(WorkClass work) {
     long weight = rows.weight();
     memory.hold(sealedBytes + weight + answerBytes);
-    return hasRoomFor(work, weight) && memory.pollForRoom();
+    return hasRoomFor(work, weight)
+        && !(work == WorkClass.BULK && bulkYields(weight))
+        && memory.pollForRoom();
+  }
+
+  private boolean bulkYields(long weight) {
+    return weight >= SHARED_BULK_BYTES && awaited && !bulkOverdue && spacing.isShortOfCpu();
+  }
+
+  /** Bulk work that is overdue may fill its whole part of each batch. */
+  public void setBulkOverdue(boolean overdue) {
+    bulkOverdue = overdue;
   }
 
   /** Tells the node what the turns so far have taken. */

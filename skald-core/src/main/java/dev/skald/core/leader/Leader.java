@@ -309,6 +309,7 @@ public final class Leader {
    */
   public List<Task> beginRound(boolean storeLags) {
     context.readClocks();
+    context.batch.setBulkOverdue(objects.schedulesOverdue());
     if (!hasChanges()) {
       context.time.batchIsEmpty();
     }
