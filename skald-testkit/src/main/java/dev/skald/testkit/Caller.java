@@ -10,7 +10,6 @@ import dev.skald.core.request.Response;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.AnswerJson;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Input;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Nemesis;
 import dev.skald.testkit.cluster.Trace;
@@ -99,7 +98,7 @@ final class Caller {
     List<JsonNode> rows = new ArrayList<>();
     String cursor = "";
     do {
-      int hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      int hash = Cursors.hashOf(cursor);
       JsonNode page = expectSuccess(new Request.ListStalled(hash, cursor, 1000));
       page.path("stalled").forEach(rows::add);
       cursor = page.path("next").stringValue("");

@@ -4,7 +4,6 @@ import dev.skald.core.request.Cursors;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Search;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Input;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Tour;
 import dev.skald.simulation.lab.Trip;
@@ -97,7 +96,7 @@ public final class FeedLoad implements Load {
     Map<String, JsonNode> found = new TreeMap<>();
     String cursor = "";
     do {
-      int hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      int hash = Cursors.hashOf(cursor);
       JsonNode page = client.askOk(new Request.Find(hash, scan, cursor, 1000));
       page.path("objects").forEach(row -> found.put(row.path("key").asString(), row.path("state")));
       page.path("sagas").forEach(row -> found.put(row.path("id").asString(), row.path("status")));

@@ -12,7 +12,6 @@ import dev.skald.core.request.Search;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Input;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Indexes;
@@ -171,7 +170,7 @@ public final class IndexLoad implements Load {
     List<JsonNode> rows = new ArrayList<>();
     String cursor = "";
     do {
-      int hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      int hash = Cursors.hashOf(cursor);
       JsonNode page = client.askOk(new Request.Find(hash, search, cursor, 1000));
       rowsOf(page).forEach(rows::add);
       cursor = page.path("next").stringValue("");

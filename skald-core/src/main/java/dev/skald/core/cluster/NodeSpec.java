@@ -62,36 +62,6 @@ public record NodeSpec(
   /** The next bit says that the rack follows that byte. */
   private static final int HAS_RACK = 0x40;
 
-  /** A node that has never been too slow. */
-  public NodeSpec(
-      int id,
-      String name,
-      String peer,
-      String http,
-      String machine,
-      String zone,
-      String rack,
-      State state,
-      int revision,
-      boolean leadsNothing,
-      boolean router,
-      int home) {
-    this(
-        id,
-        name,
-        peer,
-        http,
-        machine,
-        zone,
-        rack,
-        state,
-        revision,
-        leadsNothing,
-        router,
-        home,
-        Relief.NONE);
-  }
-
   /** A node that may hold replicas, and lead. */
   public NodeSpec(
       int id,
@@ -103,7 +73,7 @@ public record NodeSpec(
       String rack,
       State state,
       int revision) {
-    this(id, name, peer, http, machine, zone, rack, state, revision, false, false, 0);
+    this(id, name, peer, http, machine, zone, rack, state, revision, false, false, 0, Relief.NONE);
   }
 
   public static NodeSpec read(Input in) {

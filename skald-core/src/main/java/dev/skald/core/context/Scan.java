@@ -212,8 +212,12 @@ public final class Scan {
   }
 
   private static Key after(Output prefix, String cursor) throws Failure {
+    return Key.of(prefix.raw(placeOf(cursor)));
+  }
+
+  public static byte[] placeOf(String cursor) throws Failure {
     try {
-      return Key.of(prefix.raw(Cursors.decode(cursor)));
+      return Cursors.decode(cursor);
     } catch (MalformedException notOurs) {
       throw new Failure(ResultCode.INVALID, "the cursor is not one of this list's");
     }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
+import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
@@ -100,7 +101,19 @@ final class Membership {
             .orElse(0);
     NodeSpec added =
         new NodeSpec(
-            id, name, peer, http, machine, zone, rack, State.JOINING, 1, false, router, home);
+            id,
+            name,
+            peer,
+            http,
+            machine,
+            zone,
+            rack,
+            State.JOINING,
+            1,
+            false,
+            router,
+            home,
+            Relief.NONE);
     // The node may have joined before a lost answer's repeat arrives.
     if (same != null
         && same.state() != State.REMOVED

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.Context;
+import dev.skald.core.context.Scan;
 import dev.skald.core.request.Cursors;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
@@ -18,7 +19,6 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.IndexModel;
 import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
-import dev.skald.model.wire.MalformedException;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -65,7 +65,7 @@ public final class IndexEngine {
     Key prefix = Entries.keyOf(hash, term, Bytes.EMPTY);
     Key end = prefix.endOfPrefix();
     int skip = prefix.bytes().length;
-    KeyPage page = context.rows.page(Entries.keyOf(hash, term, placeOf(cursor)), end, limit);
+    KeyPage page = context.rows.page(Entries.keyOf(hash, term, Scan.placeOf(cursor)), end, limit);
     List<JsonObject> found =
         page.keys().stream()
             .map(key -> new JsonObject().text("key", new String(rest(key, skip), UTF_8)))
@@ -87,14 +87,6 @@ public final class IndexEngine {
       throw stillFilling(percent + "% of the cluster has finished");
     }
     requireChecked(term);
-  }
-
-  private static byte[] placeOf(String cursor) throws Failure {
-    try {
-      return Cursors.decode(cursor);
-    } catch (MalformedException notOurs) {
-      throw new Failure(ResultCode.INVALID, "the cursor is not one of this list's");
-    }
   }
 
   private static byte[] rest(Key key, int skip) {

@@ -2,6 +2,7 @@ package dev.skald.core.request;
 
 import dev.skald.core.cluster.Topology;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import java.util.Base64;
@@ -25,6 +26,11 @@ public final class Cursors {
 
   public static String encode(byte[] place) {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(place);
+  }
+
+  /** In a list that is in order of hash, where a cursor leads. The empty one is the start. */
+  public static int hashOf(String cursor) {
+    return cursor.isEmpty() ? 0 : new Input(decode(cursor)).i32();
   }
 
   public static byte[] decode(String cursor) {

@@ -5,7 +5,6 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
-import dev.skald.model.wire.Input;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -653,7 +652,7 @@ public sealed interface Request {
   record ListNeeds(int hash, String cursor, int limit) implements ShardListing {
     /** Throws MalformedException unless the cursor is empty or an earlier page's. */
     public static ListNeeds from(String cursor) {
-      int hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      int hash = Cursors.hashOf(cursor);
       return new ListNeeds(Math.floorMod(hash, Topology.HASHES), cursor, 1000);
     }
   }

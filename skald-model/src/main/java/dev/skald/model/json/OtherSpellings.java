@@ -1,7 +1,6 @@
 package dev.skald.model.json;
 
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -43,20 +42,8 @@ final class OtherSpellings extends ValueDeserializerModifier {
   /** From here on, a sender that holds numbers as doubles may have rounded them. */
   private static final BigDecimal INEXACT = BigDecimal.valueOf(1L << 53);
 
-  private static final Set<Class<?>> WHOLE =
-      Set.of(
-          long.class,
-          int.class,
-          short.class,
-          byte.class,
-          Long.class,
-          Integer.class,
-          Short.class,
-          Byte.class,
-          BigInteger.class,
-          long[].class,
-          int[].class,
-          short[].class);
+  private static final Set<Class<?>> WHOLE_ARRAYS =
+      Set.of(long[].class, int[].class, short[].class);
 
   private static final Set<Class<?>> TIMES =
       Set.of(
@@ -87,7 +74,7 @@ final class OtherSpellings extends ValueDeserializerModifier {
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
     Class<?> type = bean.getBeanClass();
-    if (WHOLE.contains(type)) {
+    if (Problems.WHOLE_NUMBERS.contains(type) || WHOLE_ARRAYS.contains(type)) {
       return new WholeNumbers(standard);
     }
     UnaryOperator<String> respell = respellerOf(type);

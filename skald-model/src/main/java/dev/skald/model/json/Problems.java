@@ -29,7 +29,7 @@ import tools.jackson.databind.exc.ValueInstantiationException;
 final class Problems {
   private static final int MAX_PATH = 120;
   private static final int MAX_TEXT = 400;
-  private static final Set<Class<?>> WHOLE_NUMBERS =
+  static final Set<Class<?>> WHOLE_NUMBERS =
       Set.of(
           long.class,
           int.class,

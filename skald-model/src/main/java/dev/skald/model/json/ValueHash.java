@@ -26,10 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -141,7 +137,7 @@ public final class ValueHash {
               (value, out) -> text(constants.names().get(((Enum<?>) value).ordinal()), out);
           case Maybe maybe -> {
             Form content = formOf(maybe.content());
-            yield (value, out) -> write(content, contentOf(value), out);
+            yield (value, out) -> write(content, StoredType.Maybe.contentOf(value), out);
           }
           case Converted converted -> {
             Form stored = formOf(converted.stored());
@@ -246,15 +242,6 @@ public final class ValueHash {
     sorted.sort(Arrays::compare);
     sorted.forEach(out::raw);
     out.u8(']');
-  }
-
-  private static @Nullable Object contentOf(Object maybe) {
-    return switch (maybe) {
-      case OptionalInt number -> number.isPresent() ? number.getAsInt() : null;
-      case OptionalLong number -> number.isPresent() ? number.getAsLong() : null;
-      case OptionalDouble number -> number.isPresent() ? number.getAsDouble() : null;
-      default -> ((Optional<?>) maybe).orElse(null);
-    };
   }
 
   private static void raw(Object value, Output out) {

@@ -1,5 +1,7 @@
 package dev.skald.model.value;
 
+import static dev.skald.model.value.StoredType.Maybe.contentOf;
+
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -17,16 +19,6 @@ final class OptionalCoder extends Coder {
   OptionalCoder(Class<?> type, Coder content) {
     this.type = type;
     this.content = content;
-  }
-
-  static @Nullable Object contentOf(@Nullable Object optional) {
-    return switch (optional) {
-      case OptionalInt number -> number.isPresent() ? number.getAsInt() : null;
-      case OptionalLong number -> number.isPresent() ? number.getAsLong() : null;
-      case OptionalDouble number -> number.isPresent() ? number.getAsDouble() : null;
-      case null -> null;
-      default -> ((Optional<?>) optional).orElse(null);
-    };
   }
 
   private Object holding(@Nullable Object value) {

@@ -9,6 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +78,18 @@ public sealed interface StoredType {
   record Constants(Class<?> type, List<String> names) implements StoredType {}
 
   /** An {@code Optional}, or one of its primitive forms. */
-  record Maybe(Class<?> type, StoredType content) implements StoredType {}
+  record Maybe(Class<?> type, StoredType content) implements StoredType {
+    /** What an {@link Optional} or one of its primitive kinds holds, or null. */
+    public static @Nullable Object contentOf(@Nullable Object optional) {
+      return switch (optional) {
+        case OptionalInt number -> number.isPresent() ? number.getAsInt() : null;
+        case OptionalLong number -> number.isPresent() ? number.getAsLong() : null;
+        case OptionalDouble number -> number.isPresent() ? number.getAsDouble() : null;
+        case null -> null;
+        default -> ((Optional<?>) optional).orElse(null);
+      };
+    }
+  }
 
   /** A list, a queue, a set or an array. */
   record Sequence(Class<?> type, StoredType item) implements StoredType {

@@ -7,7 +7,6 @@ import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
@@ -106,7 +105,7 @@ final class Listing {
   private static int hashOf(String cursor) throws Rejection {
     int hash;
     try {
-      hash = cursor.isEmpty() ? 0 : new Input(Cursors.decode(cursor)).i32();
+      hash = Cursors.hashOf(cursor);
     } catch (MalformedException notOurs) {
       hash = -1;
     }

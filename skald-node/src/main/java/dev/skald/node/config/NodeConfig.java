@@ -2,6 +2,7 @@ package dev.skald.node.config;
 
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
@@ -156,7 +157,8 @@ public record NodeConfig(
               0,
               false,
               m.router,
-              m.home));
+              m.home,
+              Relief.NONE));
     }
     return new ClusterMap(topology(), known);
   }

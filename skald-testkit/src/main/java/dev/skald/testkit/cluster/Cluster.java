@@ -4,6 +4,7 @@ import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.FirstPlacement;
@@ -177,7 +178,8 @@ public final class Cluster {
         0,
         false,
         index >= layout.nodes() && index < layout.size(),
-        layout.home().indexOf(zone) + 1);
+        layout.home().indexOf(zone) + 1,
+        Relief.NONE);
   }
 
   String zoneOf(int index) {
