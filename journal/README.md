@@ -228,5 +228,6 @@ Read these first. Every other entry follows, by subject.
 | [A review of the design](design-review.md) | An unchanged trace hash shows that a refactoring changed nothing that the simulation can see. |
 | [Packages, and the search for code to delete](packages.md) | Large packages could be cut along layers, but almost no code was dead or copied. |
 | [How much code the rules removed](size-of-the-rules.md) | An estimate that counts only what a rule deletes is wrong by what replaces it. |
+| [Running and ended sagas](running-and-ended-sagas.md) | Only the trace hash noticed a changed bit. Splitting files adds lines, and little was dead. |
 | [Failures that nobody had traced](untraced-failures.md) | What reruns showed of each, and which are still untraced. |
 | [Lending pace between shards](lending-pace.md) | Two ways failed: one missed more deadlines, and the other could pass the ceiling. |
