@@ -122,3 +122,18 @@ Both replay at cc8b7c2e, and pass there with these mends. Each trace is unchange
 - **700002310 was Skald's.** Two nodes had skipped a split, by taking the lower half's snapshot. Each then waited 3 s for its own lower half to copy the upper half's rows, which that would never do.
   The wait began again at each start, so the drill's restarts kept the upper half without a majority for ever. One restart would have cost it 3 s.
   A replica now tells its node when its store is past a split, and the upper half then asks its peers at once. `SplitTest` has the case. We had suspected the drill, which is unchanged.
+
+## The last sweeps for 0.6.0
+
+Over 30,000 fresh seeds ran on main as it changed, from 7,700,000,000, 7,800,000,000 and 7,100,000. Five failed, and one more had failed earlier.
+
+| seeds | whose mistake | cause |
+| --- | --- | --- |
+| 1404760199087 | Skald's | [A fast clock that had been set left its ceiling behind](bugs/set-clock-leaves-its-ceiling.md). |
+| 7700001626, 7700004163 | Skald's | [The feed from a past time missed an outcome](bugs/feed-from-time-misses-outcome.md). |
+| 7800001109, 7101827 | Skald's | [One refused arming spoilt a backup](bugs/refused-arming-spoils-backup.md). |
+| 7101863 | The audit's | It gave replicas a minute to be all at rest together. After an outage and with no more load, a few of 100 shards saved a service's pace every 2 to 6 s: first as they awaited its clients, and then as its rate fell. That ended by itself after 62 s. |
+
+Each of the last five but 7101827 was replayed on its own commit with its mend, and passed. That one has the same refusals in its trace.
+
+The audit now allows a second minute, but only if a saved pace has changed in the last half of the first. We did not stop idle shards from saving a falling rate, since the next leader would then inherit a busier hour's.

@@ -25,10 +25,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Looks at the disks of a cluster whose work has all ended. */
 public final class FinalState {
   private static final long CHECKPOINT_MILLIS = 60_000;
+
+  /**
+   * An idle shard saves a service's pace while it awaits an outage's clients, and as that falls.
+   */
+  private static final long PACE_MILLIS = 2 * CHECKPOINT_MILLIS;
 
   /** A leader replaces the records of work that has ended with an image in less than this. */
   private static final long IMAGE_MILLIS = 5000;
@@ -141,11 +147,28 @@ public final class FinalState {
    * state.
    */
   public static void awaitCheckpoints(Cluster cluster) {
+    List<String> paces = List.of();
     for (long waited = 0; !allSaved(cluster); waited += 500) {
-      Invariant.EVERYTHING_ENDS.require(
-          waited < CHECKPOINT_MILLIS, () -> "Replicas never come to rest: " + cluster.describe());
+      if (waited == CHECKPOINT_MILLIS / 2) {
+        paces = savedPaces(cluster);
+      } else if (waited == CHECKPOINT_MILLIS || waited == PACE_MILLIS) {
+        Invariant.EVERYTHING_ENDS.require(
+            waited < PACE_MILLIS && !paces.equals(savedPaces(cluster)),
+            () -> "Replicas never come to rest: " + cluster.describe());
+      }
       cluster.time().runFor(500);
     }
+  }
+
+  private static List<String> savedPaces(Cluster cluster) {
+    return rowsOf(cluster, Table.SERVICE).map(row -> Arrays.toString(row.getValue())).toList();
+  }
+
+  private static Stream<Map.Entry<byte[], byte[]>> rowsOf(Cluster cluster, Table table) {
+    return cluster.topology().shards().stream()
+        .map(shard -> cluster.node(shard.nodes().getFirst()).disk().rows(shard.id()))
+        .flatMap(rows -> rows.entrySet().stream())
+        .filter(row -> row.getKey()[0] == table.id());
   }
 
   /** Whether any shard, once at rest, has a row in that table. */
@@ -156,12 +179,7 @@ public final class FinalState {
   /** How many rows the shards, once at rest, have in that table. */
   public static long count(Cluster cluster, Table table) {
     awaitCheckpoints(cluster);
-    return cluster.topology().shards().stream()
-        .flatMap(
-            shard ->
-                cluster.node(shard.nodes().getFirst()).disk().rows(shard.id()).keySet().stream())
-        .filter(key -> key[0] == table.id())
-        .count();
+    return rowsOf(cluster, table).count();
   }
 
   private static boolean allSaved(Cluster cluster) {
