@@ -39,7 +39,7 @@ Each had exactly the writes from before it, and balanced. `archive-restores-the-
 
 ## Cost
 
-The aim is at most 5% of the highest rate, and a p99 within 100 ms at half that rate during a backup. Neither has been shown. `checks/scale/backup/run . --highest 400` ran on three nodes of one core each,
+The aim is at most 5% of the highest rate, and a p99 within 100 ms at half that rate during a backup. A first try showed neither. `checks/scale/backup/run . --highest 400` ran on three nodes of one core each,
 with the driver, the provider and the store on a fourth, while the machine's load average was 40 to 60 on 32 cores.
 
 | Archive | Checkouts a second, flat out | CPU for each, in µs | p99 at half that, calm | During a backup |
@@ -50,6 +50,37 @@ with the driver, the provider and the store on a fourth, while the machine's loa
 | On | 8,625 | 310 | 823 ms | 1,196 ms |
 
 Runs with the same setting differ by more than the aim, and the calm periods miss 100 ms too, so this needs quiet cores. The shipping thread took 1.2 to 1.6% of each node's CPU, in six samples of 12 s.
+
+### On quiet cores
+
+At f2702a97, `checks/scale/backup/run . --highest 3000 --driver-cpus 12-31 --warm-up 17 --seconds 24` ran on three nodes of 4 cores, in turn without and with `--continuous --destroy`. The store shared their disk.
+
+| Archive | Checkouts a second, flat out | CPU for each, in µs | p99 at half that, in 5 calm seconds | During a backup | Lost when all were killed flat out |
+| --- | --- | --- | --- | --- | --- |
+| Off | 55,231 | 197 | 44 ms | 87 ms | |
+| On | 55,528 | 196 | 54 ms | 78 ms | 1.3 s |
+| Off | 56,909 | 179 | 121 ms | 342 ms | |
+| On | 52,298 | 208 | 51 ms | 69 ms | 1.0 s |
+| Off | 56,321 | 192 | 46 ms | 96 ms | |
+| On | 51,703 | 209 | 195 ms | 63 ms | 0.9 s |
+
+- **The cost misses its aim.** It is 7.1% by the medians, and 5.3% by the means. The CPU for each checkout rose by as much, so the nodes do more work, and the 30 ms wait at each cut is not the main cause.
+  The shipping thread's 1.5% explains little of it. We have no profile of the rest, which is the next step.
+- **The p99 during a backup met its aim in five runs of six.** The backups had 1.4 to 1.6 GB and took 22 to 30 s, so the load covered only their first 19 s. Two calm periods also passed 100 ms. They began a second after the flat-out load, and we did not trace them.
+- **The loss** is from the last second that `restore` offered to the kill. Those runs did not restore it.
+
+## The command's own JVM
+
+Among 462 hosts, a backup to a folder copied 47 MB a second with the command's four cores full. The launcher gave every short command only the quick compiler, which lacks the processor's instructions for AES and SHA.
+These are for 601 MB from one node over HTTPS, on three crowded cores that the node shared. Each figure is wall time, then the command's CPU, in seconds.
+
+| Compilers | `backup`, two runs | `restore`, two runs |
+| --- | --- | --- |
+| The quick one | 41.0, 31.3; 37.5, 31.7 | 37.3, 41.0; 7.6, 6.7 |
+| Both | 17.5, 17.5; 14.3, 15.4 | 9.3, 11.3; 26.3, 30.9 |
+
+So a backup takes half the CPU. The restores vary too much to show anything, but one from a bucket also deciphers every byte and replays the archive.
+`backup`, `restore`, `restore-node`, `export` and `follow` now get both compilers and the parallel collector. An export of 3,000 objects took 2.2 s so, against 2.4. `follow` and `restore-node` were not timed. We have not profiled what is left of a backup's CPU.
 
 ## What an independent tester found
 
