@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review found that `SagaRow` had 50 fields and served running and ended sagas alike. Any method could be handed either, and about forty tests of `ended()` stood in for a type.
+A review found that `SagaRow` had 50 fields and served running and ended sagas alike. Any method could be handed either, and about fifty tests of `ended()` stood in for a type.
 Only replication asserted its invariants. The core parsed Kafka's keys, `saga` and `legacy` imported each other, many names said nothing, and the runtime had grown by 16,000 lines since 0.5.0.
 
 ## Two types
