@@ -219,7 +219,14 @@ class ObjectStorageTest {
   private void aNodeStartsOnlyOnceItsDownloadIsWhole(String file) throws Exception {
     Path dir = temp.resolve("new");
     assertThat(succeed(restore("one", dir, "--hosts=127.0.0.1")))
-        .contains("WHAT WAITS", "release-calls --same-course", "RISK");
+        .containsSubsequence(
+            "beside a cluster that still runs",
+            "never release this one's calls",
+            "TO REPLACE THE OLD CLUSTER",
+            "stopped for good",
+            "WHAT WAITS",
+            "release-calls --same-course",
+            "RISK");
     assertThat(dir.resolve("lib/1/000-code/prices.txt")).hasContent("pen 3");
     assertThat(dir.resolve("n1/data")).doesNotExist();
     try (ObjectStore store = ObjectStore.open(server.access("one"));

@@ -75,7 +75,8 @@ public record Recovery(
     }
     screen.line("RECOVERING from a restore: any request may repeat one that was lost.");
     if (callsHeld) {
-      screen.line("  No outside call is made. Once the old cluster is gone: skald release-calls");
+      screen.line(
+          "  No outside call is made. Unless this is a copy of a cluster that still runs: skald release-calls");
     }
     if (workHeld) {
       screen.line(
