@@ -23,9 +23,34 @@
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <!-- What the manual links to, as ManualTest checks. -->
+        <include>checks/**/README.md</include>
+        <include>clients/*.md</include>
+        <include>clients/*/README.md</include>
+        <include>clients/*/src/**</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/typescript/package.json</include>
+        <include>clients/typescript/tsconfig.json</include>
+        <include>examples/*/README.md</include>
+        <include>examples/*/pom.xml</include>
+        <include>examples/*/src/**</include>
+        <include>examples/buyer/buy.py</include>
+        <include>examples/marketplace/loyalty/*.*</include>
+        <include>examples/providers/*.java</include>
+        <include>examples/shop-front/package.json</include>
+        <include>examples/shop-front/server.ts</include>
+        <include>examples/shop-front/tsconfig.json</include>
+        <include>journal/**</include>
+        <include>simulation/model/**/*.pml</include>
+        <include>simulation/src/main/java/dev/skald/simulation/check/Invariant.java</include>
+        <include>tidewell/README.md</include>
+        <include>tidewell/src/main/**</include>
       </includes>
       <excludes>
         <exclude>deploy/roll-pods</exclude>
+        <exclude>**/target/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>**/*.egg-info/**</exclude>
       </excludes>
     </fileSet>
     <fileSet>

@@ -47,6 +47,21 @@ final class Manual {
     }
   }
 
+  /** The pages, and what else a user reads beside them. */
+  static List<Path> pagesAndGuides() throws IOException {
+    Stream<Path> guides =
+        Stream.of(
+                "CHANGELOG.md",
+                "clients/README.md",
+                "clients/protocols.md",
+                "clients/python/README.md",
+                "clients/typescript/README.md",
+                "examples/marketplace/README.md",
+                "tidewell/README.md")
+            .map(guide -> Path.of("..", guide));
+    return Stream.concat(pages().stream(), guides).toList();
+  }
+
   /** {@code language} is a regular expression. */
   static List<Block> blocks(Path page, String language) {
     return FENCED

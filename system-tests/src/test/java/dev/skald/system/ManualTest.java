@@ -98,7 +98,7 @@ class ManualTest {
   @Test
   void itsLinksAndThoseOfTheAlertsLeadSomewhere() throws IOException {
     List<String> broken = new ArrayList<>();
-    for (Path page : Manual.pages()) {
+    for (Path page : Manual.pagesAndGuides()) {
       for (MatchResult link : LINK.matcher(Manual.prose(page)).results().toList()) {
         Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
         if (!Files.exists(target)
@@ -114,5 +114,22 @@ class ManualTest {
             Pattern.compile("(?<=runbook: )\\S+").matcher(alerts).results().map(MatchResult::group))
         .isNotEmpty()
         .isSubsetOf(Manual.anchors(Path.of("../docs/runbook.md")));
+  }
+
+  @Test
+  void itsLinksLeadSomewhereInTheReleaseArchiveToo() throws Exception {
+    ReleaseArchive archive = ReleaseArchive.asDescribed();
+    List<String> dead = new ArrayList<>();
+    for (Path page : Manual.pagesAndGuides()) {
+      for (MatchResult link : LINK.matcher(Manual.prose(page)).results().toList()) {
+        if (!archive.has(link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1)))) {
+          dead.add(page + ": " + link.group());
+        }
+      }
+    }
+    assertThat(dead).as("links to what skald-dist/src/archive.xml leaves out").isEmpty();
+    assertThat(archive.has(Path.of("../pom.xml")))
+        .as("the file by which bin/skald knows a checkout")
+        .isFalse();
   }
 }
