@@ -250,7 +250,8 @@ public final class RestoreCommand extends FolderCommand {
     say("It makes no outside call yet. What comes next depends on why you restored it.");
     say(
         "TO READ EARLIER DATA beside a cluster that still runs: leave that one up, and never release this one's calls, which would repeat its payments. Afterwards, stop this one and delete its data.");
-    say("TO REPLACE THE OLD CLUSTER: first make sure that it is stopped for good, and then read on.");
+    say(
+        "TO REPLACE THE OLD CLUSTER: first make sure that it is stopped for good, and then read on.");
     say(Recovery.choices(" --dir " + dir));
     if (!changes.isEmpty()) {
       say(
