@@ -24,7 +24,7 @@ final class BadDaysBench {
   public static void main(String[] args) {
     int seeds = Integer.parseInt(args[0]);
     System.out.println(
-        "day | nodes:shards:rate | peak, mean and worst | undone | refused | late s");
+        "day | nodes:shards:rate | peak, mean and worst | undone | refused for good | late s");
     for (Day day : days()) {
       if ((day.name + " " + day.nodes + ":" + day.shards + ":" + day.rate).matches(args[1])) {
         List<Result> all =
@@ -46,14 +46,18 @@ final class BadDaysBench {
 
   private static List<Day> days() {
     List<Day> days = new ArrayList<>();
-    for (int[] size : new int[][] {{3, 6, 300}, {3, 24, 48}, {12, 24, 48}}) {
+    for (int[] size : new int[][] {{3, 3, 600}, {3, 6, 300}, {3, 24, 48}, {12, 24, 48}}) {
       for (Day day :
           Arrays.asList(
               day("death", BadDaysBench::death),
               day("power cut", BadDaysBench::powerCut),
               day("service down 6 s", market -> fail(market, 1, 50, 6)),
+              day("service down 10 s", market -> fail(market, 1, 50, 10)),
               day("service down 20 s", market -> fail(market, 1, 50, 20)),
+              day("service hangs 12 s", market -> fail(market, 0, 15_000, 12)),
+              day("service hangs 40 s", market -> fail(market, 0, 15_000, 40)),
               day("brown-out", market -> fail(market, 0.5, 4000, 15)),
+              day("mild brown-out", market -> fail(market, 0.3, 3000, 18)),
               day("brown-out and death", BadDaysBench::brownOutAndDeath))) {
         days.add(new Day(day.name, size[0], size[1], size[2], day.trouble));
       }
@@ -104,7 +108,7 @@ final class BadDaysBench {
     return new Result(
         (double) market.peak(began) / day.rate,
         (double) market.missedDeadlines(),
-        (double) market.visits.stream().filter(visit -> visit.refused).count(),
+        (double) market.visits.stream().filter(visit -> visit.over && !visit.accepted).count(),
         (double)
             LongStream.range(0, 30)
                 .filter(i -> market.p99(over + 1000 * i, over + 1000 * (i + 1)) > 250)

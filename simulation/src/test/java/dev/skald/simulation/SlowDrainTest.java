@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A backlog in front of a healthy service is not left to a rate that is far too low for it. */
+/** A backlog in front of a service that has healed drains promptly, beside new sagas. */
 @ParameterizedClass
 @MethodSource("dev.skald.simulation.Market#seeds")
 class SlowDrainTest {
@@ -42,6 +42,22 @@ class SlowDrainTest {
     assertThat(market.calls.size() - drained).as("%s", market).isZero();
     assertThat(market.visits).allMatch(visit -> visit.over);
     assertThat(market.peak(healed)).as("%s", market).isLessThanOrEqualTo(2 * usual);
+  }
+
+  @Test
+  void noSagaIsRefusedForTheDeadlineOfAStepThatHasSinceSucceeded() {
+    market.shelves = true;
+    market.rate = 600;
+    market.run(10);
+    market.failingShare = 0.3;
+    market.latencyMillis = 3000;
+    market.run(18);
+    market.failingShare = 0;
+    market.latencyMillis = 50;
+    long healed = market.run(14);
+
+    assertThat(market.visits).noneMatch(visit -> visit.at > healed + 2000 && visit.refused);
+    assertThat(market.missedDeadlines()).isZero();
   }
 
   @Test

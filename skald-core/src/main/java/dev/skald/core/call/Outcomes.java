@@ -294,6 +294,9 @@ final class Outcomes {
   /** Queues a call that has been tried, and is not stalled. */
   void queue(ServiceQueue calls, long due, Call call, Calls.Listener listener) {
     calls.add(CallQueue.tried(call), due, call);
+    if (call.purpose() == Call.Purpose.STEP) {
+      calls.retryDeadlines.add(due, listener.deadline(call));
+    }
     offerDrop(call, due, listener);
   }
 

@@ -54,8 +54,6 @@ final class ServiceAdmission {
   /** The least time left to a step whose retry waits for the pace. */
   private long retryLeftMillis = Long.MAX_VALUE;
 
-  private long retriesSeenAt;
-
   /** The attempts of this second that shortened a queue. */
   private int drained;
 
@@ -114,14 +112,9 @@ final class ServiceAdmission {
     }
   }
 
-  /**
-   * Takes the time left to the first retry in line, or the largest value for none. A step that
-   * fails again goes to the back, so its deadline counts until it passes or the line is gone.
-   */
-  void setRetryLeft(long millis, long now) {
-    long earlier = retriesWait() ? retryLeftMillis - (now - retriesSeenAt) : 0;
-    retryLeftMillis = millis != Long.MAX_VALUE && earlier > 0 ? Math.min(millis, earlier) : millis;
-    retriesSeenAt = now;
+  /** Takes the largest value if no step's retry waits. */
+  void setRetryLeft(long millis) {
+    retryLeftMillis = millis;
   }
 
   boolean retriesWait() {

@@ -57,6 +57,9 @@ final class ServiceQueue implements Row {
   /** The age from which a call is no longer repeated. */
   final long oldestKeyMillis;
 
+  /** Of the retries that this leader has queued. */
+  final RetryDeadlines retryDeadlines = new RetryDeadlines();
+
   private final Context context;
   private final Key key;
   private final Map<Integer, CallLine> lines = new LinkedHashMap<>();

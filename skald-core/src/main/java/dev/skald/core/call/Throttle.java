@@ -37,6 +37,9 @@ final class Throttle {
 
   private static final long PROBE_MILLIS = 100;
 
+  /** A retry is to begin so long before it must, for its commits and a slower answer. */
+  private static final long SPARE_MILLIS = 1000;
+
   /** How often it looks for a backlog while no call is held back. */
   private static final long REVIEW_MILLIS = 20;
 
@@ -351,7 +354,7 @@ final class Throttle {
     ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
     admission.advance(now, pacer.pace(), step -> windowOf(step).troubled(now), millisLeft);
     old.review(now, step -> listener.isBeingUndone(step) ? 0 : millisLeft.applyAsLong(step));
-    admission.setRetryLeft(reviewRetries(now, millisLeft), now);
+    admission.setRetryLeft(reviewRetries(now, millisLeft));
   }
 
   /**
@@ -362,8 +365,9 @@ final class Throttle {
    */
   private long reviewRetries(long now, ToLongFunction<Call> millisLeft) {
     long least = Long.MAX_VALUE;
-    if ((!pacer.applies() && permits == null)
-        || calls.waitedMillis(CallQueue.RETRIES) <= ServicePace.HOLD_UP_MILLIS) {
+    long waited = calls.waitedMillis(CallQueue.RETRIES);
+    calls.retryDeadlines.forget(context.passed() - waited, context.passed());
+    if ((!pacer.applies() && permits == null) || waited <= ServicePace.HOLD_UP_MILLIS) {
       return least;
     }
     for (CallLine line : calls.lines(CallQueue.RETRIES)) {
@@ -374,7 +378,8 @@ final class Throttle {
         }
         long left = millisLeft.applyAsLong(call);
         if (left > 0 || call.stats().mayBeDropped() || Outcomes.isListed(CallQueue.RETRIES, call)) {
-          long toBegin = Math.max(1, left - (long) windowOf(line).usualMillis());
+          long soonest = Math.min(left, calls.retryDeadlines.earliest() - context.passed());
+          long toBegin = Math.max(1, soonest - (long) windowOf(line).usualMillis() - SPARE_MILLIS);
           least = left > 0 ? Math.min(least, toBegin) : least;
           break;
         }
