@@ -119,6 +119,7 @@ Read these first. Every other entry follows, by subject.
 | --- | --- |
 | [Bad neighbours](bad-neighbours.md) | Fair shares can't protect others from a slow handler, which has to leave the loop. |
 | [One pace for each node](one-pace-for-each-node.md) | Sharing the pace removes the rules for quiet shards. A much plainer pacer let refused clients swamp the service. |
+| [Backlogs after a service's outage](backlogs-after-outages.md) | A rate must account for its backlog. A slow dial was mistaken for a service without HTTP/2, which fed an outage. |
 | [Stuck parts](stuck-parts.md) | A stalled log, a slow class, a leaderless shard and a dead address each stop only themselves. |
 | [Pacing by faults](pacing-by-faults.md) | A shard can see its faults, so it need not infer them from missing calls. Delaying only late calls lets waiting clients swamp a service. |
 | [One budget for calls](one-budget-for-calls.md) | Each kind of call needs its own queue, and pacing must not feed on its own backlog. |

@@ -72,7 +72,7 @@ An account now says how many had arrived, and those are forgotten when the lease
 
 **A next leader ran ahead of the pace a second time.** New calls may overdraw the bucket by what chance brings together, 26 calls at 620 a second. A leader that resumed a recovery had that allowance afresh, and one seed of six peaked at 676 against 666. It now begins with the allowance spent.
 
-**A first rate can rest on one second, and this is still open.** Only calm seconds correct it, and a cold cluster at its limit has none.
+**A first rate could rest on one second,** which [was mended later](backlogs-after-outages.md#a-first-rate). Only calm seconds correct it, and a cold cluster at its limit has none.
 In simulation, at 300 calls a second on three nodes, clients were kept away for the first second and then came together. Power was cut 10 to 14 s later. Each figure is from one seed.
 
 | before the power cut | peak |

@@ -173,7 +173,7 @@ At 920 s, calls to the provider began to take seconds, and then to time out, on 
 and the provider's ledger had reached 23 million charges. It lasted until about a minute after the load, while hosts dialed the provider again and again.
 
 **Two hosts then drained their backlogs at 5 and 2 calls a second,** though the provider answered in 80 ms and their usual rate was about 50. Six minutes after the load, 636 sagas still waited there, so the audit could not begin.
-We suspect that they learnt their normal rate during the outage. This build lacked the mend for [a rate that is learnt too low](one-pace-for-each-node.md), and nobody has shown that the mend covers this case.
+We suspected that they had learnt their normal rate during the outage. [The cause was another](backlogs-after-outages.md).
 
 ## The fifth question
 
