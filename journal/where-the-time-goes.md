@@ -179,3 +179,65 @@ We suspected that they had learnt their normal rate during the outage. [The caus
 
 How much of the last run's wait was the provider's? It now has several machines, which Tidewell picks by a hash of the checkout's id, and each is sampled. With that, does the peak hold a p99 of 250 ms for ten minutes,
 and 500 ms through the faults? Do backlogs drain, and does a backup end while a host stays starved? A run on twelve hosts of 4 cores comes first. It tries the new scripts, and that target has not been measured on this release.
+
+### Twelve hosts
+
+This is 650aada6, with `loops = 2`, 24 shards and four machines for the provider. The hosts lost an eighth of their time, and their loops were 85% busy. Every audit passed, and no checkout was refused.
+
+| | p50, ms | p99 of each 10 s, ms |
+| --- | --- | --- |
+| No prefixes, 200 s | 132 to 303 | 301 to 930 in 13 periods, and 1.2 to 11.6 s in 6 |
+| Prefixes, 180 s | 82 to 171 | 215 to 504 in 15 periods, and 2.5 to 9.6 s in 3 |
+
+The last reminder was 19 s late. **The seconds were Skald's own doing.** A host that lost a third of its time was judged slow, and handed all its shards to partners that had no room. It was then 13 to 26% busy,
+while they were at 98% and refused up to 50,000 requests a second. With three shards on two loops, one loop has twice the other's work. Calls also stayed paced for 25 s at a rate that had been learnt during those refusals.
+Both have mends: see [leading under load](leading-under-load.md) and [the pace](one-pace-for-each-node.md).
+
+### 462 hosts
+
+This is e3aada1a, on 462 hosts and 23 routers, since 600 machines were refused again. Six machines of 4 cores were the provider. Six of the eight clients used prefixes, and half used the Java client. The load lasted 1,210 s.
+The hosts lost 6% of their time, so they were among the better machines that we have had.
+
+| | limit | measured |
+| --- | --- | --- |
+| **Founding**, from the last process's start until the last host was healthy | 6 s | 13 s. The starts were spread over 51 s, and 90% were healthy before the last. |
+| **Stocking** 43 million objects: half of the hosts done; 90%; the last | 2 s | 50; 50; 50 s |
+| Until 90%: computing; sending; stolen; waiting for the disk; waiting for clients, % | | 25; 16; 3; 2; 54 |
+| **The peak, from 240 to 840 s:** the typical checkout, less the provider's time | 21 ms | 59 ms with prefixes, and 84 without |
+| The slowest 1% of each client's 10 s, with prefixes: the best; the median; the worst | 21 ms | **109; 133; 317 ms.** One period of 360 was over 250. |
+| The same without | 21 ms | 151; 172; 410 ms. Three of 120 were over 250. |
+| Computing; sending; stolen; waiting for the disk; waiting for peers or work, % | 2 | 16; 20; 6; 4; 54 |
+| The same for the routers, and for the provider | | 10; 32; 12; 0; 45, and 9; 25; 7; 0; 58 |
+| A commit on the median host, and on the worst | 2.5 ms | 2.5; 7.1 ms |
+| A call to the provider, whose own delay has a mean of 63 ms | 65 ms | 67.5 ms on the median host |
+| A round trip from a host to its router: the median host; the worst | 2 ms | 8.7; 12.7 ms |
+| **Reminders**, 2 million at 500 s | 0.1 s | Within one sample for all hosts. The audit's latest was 1.5 s. |
+| The audit | | Every promise held, with one object in 2,000 read back. All 29.6 million checkouts finished, and 542 of 236 million events were refused. |
+
+| fault | checkouts' p99 with prefixes: the median period; the worst, ms | without |
+| --- | --- | --- |
+| A backup for 175 s, with one host at a sixth of its core throughout. The hosts were still compiling. | 142; 228 | 180; 261 |
+| A router is killed. | 136; 179 | 174; 206 |
+| A host is killed. | 121; 147 | 157; 169 |
+| Each host of a trio shares its core with two busy loops for 80 s. | 141; 244 | 172; 225 |
+| Four waves of 39 hosts and 2 routers restart, 45 s apart. | 168; **2,687** | 212; 274 |
+
+**So the provider had been over a third of the tail.** A call now takes 4 ms more than its delay, where it took 20 to 110. We had blamed hops and slow routers for that part of three runs.
+
+- The worst figure in the waves is of 20 s in which two clients on neighbouring machines had p99s of 0.4 to 2.7 s, while the other six stayed under 230 ms. We suspect those machines, which we did not sample. It counts as a miss.
+- The waves were a third of a rolling restart, and were timed by the clock. Batches of 200 events had a p99 of 290 ms in the median period, and 3.3 s in the worst.
+- The slow trio was not rested, and did not need to be. It is 0.65% of the shards, so a p99 says little about it.
+- The backup copied 8.8 GB of 462 shards. The command itself was the limit, with its four cores full at 50 MB a second, because its launcher left it only the quick compiler.
+- The provider never failed, so this run says nothing of the mend for slow drains.
+
+**The last ones** were the hosts that lost a quarter of their time or more, and those that had just taken a shard back. Hosts were judged slow 854 times, and nobody had slowed most of them. Three in four of the last run's verdicts came with
+over a quarter of the host's time stolen, so they are mostly right, and each costs little at this load.
+
+### What stands in the way now
+
+The typical checkout takes 2.8 times the limit with prefixes, and 1.9 times the 31 ms that routers allow. The hosts are 58% idle. The reservation takes 27 ms, which is two commits of 2.5 ms and two trips of three legs each.
+A leg is half a round trip of 8.7 ms, where the bare network needs 2. The rest of it is the tunnel and the wait for a link's next write, and a router's machine already spends three times as long on sending as on computing.
+
+## The sixth question
+
+Do the two mends take the seconds out of the twelve hosts' tail? Are the default three loops better there than two? Both will run on the same machines.
