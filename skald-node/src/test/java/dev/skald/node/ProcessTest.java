@@ -12,7 +12,6 @@ import dev.skald.node.config.NodeConfig;
 import dev.skald.node.config.NodeConfig.Member;
 import dev.skald.node.setup.ClusterSetup;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.http.HttpClient;
@@ -34,18 +33,18 @@ import org.junit.jupiter.api.io.TempDir;
 @DisabledOnOs(OS.WINDOWS)
 public class ProcessTest {
   public record Thinker(int thoughts) {
-    /** Computes for half of the handler time-out. */
+    /** Computes until its process has been paused, and then for half of the handler time-out. */
     @Exposed
     public record Think() implements Event<Thinker> {
       @Override
       public Thinker apply(Thinker thinker, Turn<Thinker> turn) {
-        var clock = ManagementFactory.getThreadMXBean();
+        long last = System.nanoTime();
         System.out.println("thinking");
-        long end = clock.getCurrentThreadCpuTime() + 1_000_000_000;
-        while (clock.getCurrentThreadCpuTime() < end) {
-          for (int i = 0; i < 100_000; i++) {
-            Thread.onSpinWait();
-          }
+        for (long now; (now = System.nanoTime()) - last < 2_000_000_000L; last = now) {
+          Thread.onSpinWait();
+        }
+        for (long woke = System.nanoTime(); System.nanoTime() - woke < 1_000_000_000; ) {
+          Thread.onSpinWait();
         }
         return new Thinker(thinker.thoughts + 1);
       }
