@@ -58,3 +58,14 @@ They change only how long something takes, or an error message says what to do.
 - With one replica down and two clocks over a second apart, `turn.now()` follows the one that fits the time on which the replicas last agreed. If nothing shows which, deadlines count from the later clock, and journal entries are dated by the earlier.
 - The Java client polls sagas beyond 512 when a proxy refuses its WebSocket, and uses a plain request for an input of over 62 KiB. It uses the JVM's proxy only if every URL is `https`.
 - A cluster keeps up to 10,000 notes of Kafka sinks' histories: two for each sink, and one for each partition that was rewound.
+
+## What an independent tester found
+
+A model that wrote neither half compared seven pages with their earlier text, sentence by sentence, and followed others on real nodes.
+
+- **No promise was lost, but about 630 words of limits were.** Most were conditions: when Skald can't tell which clock is right, what a token reveals, and that a retired webhook takes old events for new. A cut tends to keep a rule and drop its exception.
+- **A table broke a procedure.** The runbook's steps for missing files shared one first step, "stop their nodes". For the last row that left two nodes stopped, so `assume-lost` refused, and advised naming both as lost. That row now has steps of its own.
+- **Moving text out of `docs` broke the release archive,** which shipped only that folder. Rewriting the links as it is built would need a public address, which there is none of. So it ships what they lead to, about 3 MB beside 150.
+- **The changelog's older steps contradicted newer ones,** such as a default key lifetime that no longer exists. Since every upgrade from 0.4.0 or earlier goes straight to the newest release, all releases now share four step numbers, and only steps that still hold remain. It went from 18,000 words to 8,000.
+  Comparing the two releases' public signatures found four changed constructors that 0.6.0 had no step for.
+- **Every earlier `bank`, `tickets` and `marketplace` passes its own tests** once its services declare a key lifetime. With three nodes on one crowded core, an upgrade's stop took 31 s, which undid the sales with a deadline of 30 s, as the manual says.
