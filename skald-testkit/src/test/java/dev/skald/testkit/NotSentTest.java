@@ -89,6 +89,7 @@ class NotSentTest {
     SagaRun<String> sale = sim.start(SALE, "s", true);
     sim.advance(Duration.ofSeconds(9));
     assertThat(sale.stalled()).get().asString().contains("nothing was sent", "Connection refused");
+    assertThat(sale.stalled()).get().asString().doesNotContain("may have been applied");
 
     sim.advance(Duration.ofSeconds(2));
     assertThat(sale.status()).isEqualTo(SagaRun.Status.COMPENSATED);
@@ -145,6 +146,27 @@ class NotSentTest {
             });
 
     assertThatItIsSettledAndRefunded(sim);
+  }
+
+  @Test
+  void anOperatorIsNotToldThatNothingWasSentOfACallInDoubt() {
+    Sim sim =
+        shop(
+            attempt ->
+                attempt.blocking(
+                    () -> {
+                      if (attempt.number() == 1) {
+                        throw new SocketTimeoutException("Read timed out");
+                      }
+                      return charge();
+                    }));
+    sim.start(SALE, "s", true);
+    sim.advance(Duration.ofSeconds(9));
+
+    assertThat(sim.stalled())
+        .singleElement()
+        .asString()
+        .contains("an earlier attempt may have been applied", "Connection refused");
   }
 
   @Test

@@ -38,7 +38,13 @@ sealed interface Ending {
    * @param waitMillis the least wait that the service asked for
    * @param neverSent whether it is certain that no attempt at the call has reached the service
    */
-  record Failed(String reason, Cause cause, long waitMillis, boolean neverSent) implements Ending {}
+  record Failed(String reason, Cause cause, long waitMillis, boolean neverSent) implements Ending {
+    /** Whoever read only that this attempt sent nothing would resolve the call as not applied. */
+    Failed afterDoubt() {
+      String both = Failure.shorten(Refused.IN_DOUBT + ". At the last, " + reason);
+      return new Failed(both, cause, waitMillis, neverSent);
+    }
+  }
 
   /** What a failure says of the service. */
   enum Cause {
@@ -92,11 +98,14 @@ sealed interface Ending {
 
   /** {@code status} is that of a request's answer, unless it had none for that {@code cause}. */
   static boolean showsOverload(int status, @Nullable Throwable cause) {
-    return cause instanceof NotSentException
-        || cause instanceof NotSent
+    return saysNotSent(cause)
         || cause instanceof TimeoutException
         || status == 429
         || status == 503;
+  }
+
+  static boolean saysNotSent(@Nullable Throwable cause) {
+    return cause instanceof NotSentException || cause instanceof NotSent;
   }
 
   static @Nullable Throwable unwrap(@Nullable Throwable thrown) {

@@ -426,7 +426,11 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
           Failure.shorten(refusal.getMessage()), refusal.isKeyChecked(), doubt);
     }
     boolean harmless = call.onlyReads() || sentNothing();
-    return Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt() && harmless);
+    Ending.Failed failed =
+        Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt() && harmless);
+    return earlierInDoubt() && !call.onlyReads() && Ending.saysNotSent(cause)
+        ? failed.afterDoubt()
+        : failed;
   }
 
   /** Why that refusal does not settle the call, or null if nothing of the call can stand. */
