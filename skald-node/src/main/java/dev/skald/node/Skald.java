@@ -108,6 +108,8 @@ public final class Skald implements AutoCloseable {
       throw new ConfigException("Give one argument: the path of this node's node.toml");
     }
     NodeConfig config = NodeConfig.loadOwn(Path.of(args[0]));
+    // While another thread starts SLF4J, it only queues lines, and an exit would lose them.
+    LoggerFactory.getILoggerFactory();
     warnOfLargeHeap(config.memory());
     if (Thread.getDefaultUncaughtExceptionHandler() == null) {
       Thread.setDefaultUncaughtExceptionHandler(Node::haltIfOutOfMemory);

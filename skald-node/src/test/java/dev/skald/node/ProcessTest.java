@@ -21,12 +21,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.simple.SimpleServiceProvider;
 
 /** What only a process of its own can show: signals, exit statuses and the look-up of names. */
 @Timeout(180)
@@ -53,6 +56,27 @@ public class ProcessTest {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("slow").object("thinker", new Thinker(0)));
+  }
+
+  /** An application that fails while the logging library may still be starting. */
+  public static final class FailsEarly extends SimpleServiceProvider {
+    private static final CompletableFuture<Boolean> STARTING = new CompletableFuture<>();
+
+    @Override
+    public void initialize() {
+      STARTING.complete(true);
+      new CompletableFuture<>().completeOnTimeout(true, 1, TimeUnit.SECONDS).join();
+      super.initialize();
+    }
+
+    public static void main(String[] args) {
+      Skald.run(
+          args,
+          config -> {
+            STARTING.join();
+            throw new NoClassDefFoundError("com/example/Pool");
+          });
+    }
   }
 
   @TempDir Path dir;
@@ -96,6 +120,21 @@ public class ProcessTest {
     start(Files.writeString(dir.resolve("node.toml"), "colour = 'red'"));
     assertThat(process.waitFor()).isEqualTo(2);
     assertThat(log()).contains("colour is not a known key").hasLineCount(1);
+  }
+
+  @Test
+  void anApplicationThatFailsAtOnceLeavesItsCauseInTheLog() throws Exception {
+    var cluster = ClusterSetup.onLoopback(1, TestLoops.freePorts()).write(dir);
+    process =
+        launch(
+            FailsEarly.class,
+            cluster.nodes().getFirst().config(),
+            dir.resolve("log"),
+            "-Xmx512m",
+            "-Dslf4j.provider=" + FailsEarly.class.getName());
+
+    assertThat(process.waitFor()).isEqualTo(1);
+    assertThat(log()).contains("NoClassDefFoundError: com/example/Pool");
   }
 
   @Test
