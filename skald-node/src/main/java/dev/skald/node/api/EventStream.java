@@ -20,6 +20,9 @@ final class EventStream {
   /** A comment is sent this often, since proxies close connections that are idle for 30 s. */
   private static final int WAIT_MILLIS = 20_000;
 
+  /** A browser waits this many milliseconds before each attempt, and need not back off. */
+  private static final String RETRY = "retry: 1000\n";
+
   /** The last header keeps nginx from holding events back. */
   private static final Map<String, String> HEADERS =
       Map.of("content-type", TYPE, "x-accel-buffering", "no");
@@ -58,7 +61,7 @@ final class EventStream {
 
   void next() {
     if (hurried.getAsBoolean()) {
-      end(part("retry: 100\n\n"));
+      end(part(RETRY + "\n"));
     } else {
       poll.ask(version, begun ? WAIT_MILLIS : 0, this::take);
     }
@@ -71,7 +74,7 @@ final class EventStream {
     }
     String latest = Json.tree(answer.body()).path("version").asString();
     String event = latest.equals(version) ? ":\n\n" : "id: " + latest + "\n" + data(answer);
-    Answer part = part(begun ? event : "retry: 1000\n" + event);
+    Answer part = part(begun ? event : RETRY + event);
     version = latest;
     begun = true;
     sink.write(addHeaders.apply(part), this::next);
@@ -83,7 +86,7 @@ final class EventStream {
   }
 
   private static Answer problemEvent(Answer problem) {
-    return part("retry: 1000\nevent: problem\n" + data(problem));
+    return part(RETRY + "event: problem\n" + data(problem));
   }
 
   /** JSON can have a line break only as white space, which would end the field. */

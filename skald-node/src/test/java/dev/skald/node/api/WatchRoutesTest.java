@@ -8,7 +8,9 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
+import dev.skald.node.http.Answer;
 import dev.skald.node.http.HttpServer;
+import dev.skald.node.http.Streaming;
 import dev.skald.node.security.WatchToken;
 import java.io.IOException;
 import java.net.URI;
@@ -16,6 +18,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +113,30 @@ class WatchRoutesTest extends ApiFixture {
         .startsWith("retry: 1000\nevent: problem");
     core = request -> Response.problem(ResultCode.NOT_FOUND, "no such type");
     assertThat(get(WATCH + "?token=" + issue("wallet/c1"), EVENTS).statusCode()).isEqualTo(404);
+  }
+
+  /** A browser keeps the last delay for every attempt, for as long as the node is away. */
+  @Test
+  void aStreamThatIsHurriedLeavesItsBrowserASecondBetweenAttempts() {
+    List<Answer> parts = new ArrayList<>();
+    Streaming.Sink sink =
+        new Streaming.Sink() {
+          @Override
+          public void write(Answer part, Runnable next) {
+            parts.add(part);
+          }
+
+          @Override
+          public void accept(Answer last) {
+            parts.add(last);
+          }
+        };
+
+    new EventStream("", (after, wait, done) -> {}, () -> true, sink, part -> part, () -> {}).next();
+
+    assertThat(parts)
+        .map(part -> new String(part.body(), UTF_8))
+        .containsExactly("retry: 1000\n\n");
   }
 
   @Test
