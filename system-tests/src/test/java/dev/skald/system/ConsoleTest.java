@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -177,6 +178,13 @@ class ConsoleTest {
       Pattern seconds = Pattern.compile("\\d (s|min)$");
       assertThat(part(".card:has-text('Attempts/s') tr", "payments")).hasText(seconds);
       assertThat(part(".card:has-text('99% within') tr", "checkout")).hasText(seconds);
+      for (int width : List.of(1024, 1280, 1440)) {
+        page.setViewportSize(width, 720);
+        Object cutOff =
+            page.locator(".card:has-text('99% within') .scroll")
+                .evaluateAll("all => all.map(each => each.scrollWidth > each.clientWidth)");
+        assertThat(cutOff).as("at %d pixels", width).isEqualTo(List.of(false, false));
+      }
     } finally {
       shop.setProviderFailing(false);
     }
@@ -447,6 +455,23 @@ class ConsoleTest {
     signIn("adminToken");
 
     assertThat(part(".banner", "The directory did not answer")).isVisible();
+  }
+
+  @Test
+  void aClusterOfOneNodeIsNotWarnedOfTheDirectoryThatItLacks() {
+    AtomicInteger asked = new AtomicInteger();
+    page.route(
+        "**/v1/admin/nodes",
+        route -> {
+          asked.incrementAndGet();
+          String problem = "{\"title\": \"Conflict\", \"status\": 409, \"detail\": \"one node\"}";
+          route.fulfill(new Route.FulfillOptions().setStatus(409).setBody(problem));
+        });
+    signIn("adminToken");
+    page.waitForCondition(() -> asked.get() >= 2);
+
+    assertThat(part(".tile", "Healthy nodes")).isVisible();
+    assertThat(page.getByText("The directory did not answer").count()).isZero();
   }
 
   @Test

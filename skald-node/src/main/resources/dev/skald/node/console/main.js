@@ -89,10 +89,15 @@ async function refreshStalled() {
   state.stalled = await loadStalled("", 3).catch(() => null);
 }
 
-/** The directory may be down while the rest of the cluster serves. */
+/** The directory may be down while the rest of the cluster serves. A cluster of one node has none, and gives 409. */
 async function refreshDirectory() {
-  state.directory = await request("GET", ["admin", "nodes"]).catch(() => null);
-  state.directorySilent = !state.directory;
+  try {
+    state.directory = await request("GET", ["admin", "nodes"]);
+    state.directorySilent = false;
+  } catch (problem) {
+    state.directory = null;
+    state.directorySilent = problem.status !== 409;
+  }
 }
 
 function showApp(signedIn) {

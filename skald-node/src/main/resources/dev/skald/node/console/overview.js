@@ -39,7 +39,7 @@ export function overviewPage(state) {
         ["refused", "bad", "refused"]),
       graph("Throughput a second", compact, ["turns", "accent", "turns"], ["requests", "second", "requests"]),
       graph("Request latency", duration, ["p50", "accent", "median"], ["p99", "second", "p99"])),
-    el("div.columns.three", sagasCard(history.samples), servicesCard(history.samples), refusalsCard(history.samples)),
+    el("div.columns.tallies", sagasCard(history.samples), servicesCard(history.samples), refusalsCard(history.samples)),
     el("div.columns.wide-first",
       el("div.stack",
         nodesCard(state),
