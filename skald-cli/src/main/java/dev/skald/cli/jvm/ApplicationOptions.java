@@ -17,7 +17,8 @@ public final class ApplicationOptions {
   @Option(
       names = "--classpath",
       paramLabel = "PATH",
-      description = "Your application's jars and folders, as for java -cp. Skald's are added.")
+      description =
+          "Your application's jars and folders, with its libraries, as in 'target/app.jar:target/lib/*'. Skald's are added.")
   public @Nullable String classpath;
 
   public boolean given() {

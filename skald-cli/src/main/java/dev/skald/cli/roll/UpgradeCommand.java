@@ -49,7 +49,8 @@ public final class UpgradeCommand extends RollingCommand {
   @Option(
       names = "--classpath",
       paramLabel = "PATH",
-      description = "Your application's jars and folders, as for java -cp. Skald's are added.")
+      description =
+          "Your application's jars and folders, with its libraries, as in 'target/app.jar:target/lib/*'. Skald's are added.")
   private @Nullable String classpath;
 
   @Option(
@@ -74,7 +75,7 @@ public final class UpgradeCommand extends RollingCommand {
     }
     RollProgress.forgetAbandoned(dir, "upgrade");
     NodeSetup.introduce(before.nodes().stream().map(node -> Path.of(node.config())).toList());
-    say("Installed. From now on the nodes' class path is " + installed);
+    say("Installed. From now on the nodes run the code in " + Libraries.homeOf(installed));
   }
 
   private String install(ClusterFile cluster) throws IOException {
