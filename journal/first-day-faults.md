@@ -75,3 +75,30 @@ The one inverted test is as strict as before. The tester found two regressions b
 - **An offset of whole hours,** as PostgreSQL prints it, is now accepted.
 
 With the JVM's trust store, a P-521 and a P-256 certificate were each tried twice as trusted, as untrusted and with another address. Only the trusted ones got requests, and each request came once.
+
+## The service, rebuilt from the manual
+
+An independent tester rebuilt the ticketing service from the shortened manual, and read no source until it ran. Its checkout has Stripe's SDK against a mock, JDBC, a gRPC read, a gRPC change,
+a Node.js step and a Python step, and it compiled at the first try. Three nodes, the mocks and Chromium shared one or two cores of a busy machine, at 2 to 6 checkouts a second. Each case ran once.
+
+| case | result |
+| --- | --- |
+| About 26 s of refused connections at Stripe | 108 checkouts timed out, and none was charged. |
+| The gRPC service down for over a minute | 70 checkouts timed out in the read, and freed their seats meanwhile. |
+| A deploy that changed one action | All 143 rounds of index look-ups were answered. |
+| Four splits, two deaths, and six kills of each worker | One checkout timed out, and was undone. |
+| A restore, with repeats and `--same-course` | No call needed an operator. 66 sagas were listed to reconcile. |
+| The audit of 1,430 checkouts | Charges, rows, points, passes, seats and totals all agreed. |
+| The newest 20 of a million matches, on one node | The median was 8.5 ms, and 32 ms just after a restart. |
+
+These went wrong:
+
+- **The first start failed.** The manual said that `app.jar` finds its libraries, but the commands install only what `--classpath` names. Following the jar's `Class-Path` was not built.
+  It names Skald's own jars too, which would then outrank a newer command's, and a user's `utils-1.0.jar` can't be told by name from the AWS SDK's. The manual and `--help` now say what to name.
+- **That node's log was empty.** I suspected the log's buffer. In fact another thread was starting SLF4J, which queues lines until it is ready, and the process ended first.
+- **A charged card was listed as "nothing was sent".** That was true of the last attempt alone, and stood above the choice between applied and not applied. The reason now begins with the doubt.
+- **Chromium dialled a stopped node nine times a second.** The stream's last `retry: 100` was meant for one attempt, but a browser keeps it.
+- **The Overview cut off its slowest times** at 1,300 pixels, and warned a single node of a directory that it does not have.
+- **Seven checkouts timed out on cold nodes** after their charge had begun, and were refunded. The libraries' first calls seem to be the cause, which was not proved. The manual advises a call in `main`.
+
+An answer in Brotli still stalls, with a reason that names the mend. `RestoredWorkersTest` now takes workers' steps through a seeded split, deploy and restore, and found nothing.

@@ -56,7 +56,7 @@ The step's one statement took 0.2 ms alone, and a run makes five. So the ledger 
 
 `test_workers.py` holds an attempt inside its transaction with a database lock, and then repeats it, undoes it or kills its worker. With no unique key on the ledger, 20 of its 105 cases failed.
 That also showed that a table made without the key would lose the guarantee in silence, so the insert now names its conflict, which PostgreSQL refuses on such a table.
-`RemoteStepsTest` and the marketplace run Skald's side under seeded faults. A restore is tested only on real nodes, in `test_worker_sagas.py`.
+`RemoteStepsTest` and the marketplace run Skald's side under seeded faults. `RestoredWorkersTest` adds a split and a restore, as `test_worker_sagas.py` does on real nodes.
 
 ## An independent test
 
