@@ -15,6 +15,14 @@ public interface Disk {
     /** Reads into the start of an array, and says how much: less only at the end of the file. */
     int read(long offset, byte[] into, int length) throws IOException;
 
+    /**
+     * The same, for a file that takes no more writes while it is open. What was read may be kept in
+     * memory, for others that read the same part.
+     */
+    default int readFinished(long offset, byte[] into, int length) throws IOException {
+      return read(offset, into, length);
+    }
+
     /** Gives the bytes, or fewer at the end of the file. */
     default byte[] read(long offset, int length) throws IOException {
       byte[] bytes = new byte[length];

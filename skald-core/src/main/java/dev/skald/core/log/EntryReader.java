@@ -8,14 +8,17 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads one replica's entries back from the disk. */
+/**
+ * Reads one replica's entries back from the disk, and with them the other replicas' entries that
+ * lie between. A peer that returns has them all read the same segments, so they share a cache.
+ */
 final class EntryReader {
   private static final Logger LOG = LoggerFactory.getLogger(EntryReader.class);
 
   /** Reading through this much of other replicas' entries is cheaper than another call. */
   private static final int LARGEST_GAP = 64 << 10;
 
-  private static final int LARGEST_SPAN = 1 << 20;
+  private static final int LARGEST_SPAN = 256 << 10;
 
   private EntryReader() {}
 
@@ -31,6 +34,7 @@ final class EntryReader {
     List<Log.Entry> entries = new ArrayList<>(places.size());
     byte[] span = Bytes.EMPTY;
     int spanStart = 0;
+    int spanLength = 0;
     int lastInSpan = -1;
     for (int i = 0; i < places.size(); i++) {
       EntryPlaces.Place place = places.get(i);
@@ -38,8 +42,13 @@ final class EntryReader {
       if (i > lastInSpan) {
         lastInSpan = lastNear(places, i);
         spanStart = place.offset();
+        int length = end(places.get(lastInSpan)) - spanStart;
+        span = span.length < length ? new byte[length] : span;
         try {
-          span = segment.file.read(spanStart, end(places.get(lastInSpan)) - spanStart);
+          spanLength =
+              catalog.isFinished(segment)
+                  ? segment.file.readFinished(spanStart, span, length)
+                  : segment.file.read(spanStart, span, length);
         } catch (IOException e) {
           if (i == 0 && catalog.unreadable(shard, from, segment) && from >= shard.first) {
             throw e;
@@ -50,7 +59,7 @@ final class EntryReader {
       }
       Write write =
           LogFormat.record(
-              span, place.offset() - spanStart, span.length, segment.salt, place.offset());
+              span, place.offset() - spanStart, spanLength, segment.salt, place.offset());
       if (write == null) {
         if (catalog.unreadable(shard, from + i, segment)) {
           LOG.error("The log's segment {} is damaged at byte {}", segment.name(), place.offset());

@@ -70,6 +70,11 @@ final class SegmentCatalog {
     return List.copyOf(segments);
   }
 
+  /** Whether a later segment has been begun, so that this one takes no more writes. */
+  synchronized boolean isFinished(Segment segment) {
+    return segments.peekLast() != segment;
+  }
+
   /** The record that must start {@code next}. */
   synchronized Write opening(Segment next) {
     Segment previous = segments.peekLast();

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log's folder. It bypasses the page cache where the file system allows, which saves CPU and
- * leaves the cache to the stores. Threads that use it must not be interrupted.
+ * leaves the cache to the stores. Only finished segments are read through it, since the replicas
+ * that bring a peer up to date all read the same ones. Threads that use it must not be interrupted.
  *
  * <p>An open file is locked, and its sync fails once it has lost its name. So nothing is
  * acknowledged that the next process would not find.
@@ -134,10 +135,14 @@ public final class FileDisk implements Disk {
     private final FileChannel channel;
     private final boolean cached;
 
+    /** It stays open as long as the other, since closing either would release the lock. */
+    private final FileChannel throughCache;
+
     OpenFile(Path path, FileChannel channel, boolean cached) throws IOException {
       name = new NamedFile(path);
       this.channel = channel;
       this.cached = cached;
+      throughCache = cached ? channel : FileChannel.open(path, READ);
     }
 
     @Override
@@ -157,11 +162,20 @@ public final class FileDisk implements Disk {
 
     @Override
     public int read(long offset, byte[] into, int length) throws IOException {
+      return read(channel, offset, into, length);
+    }
+
+    @Override
+    public int readFinished(long offset, byte[] into, int length) throws IOException {
+      return read(throughCache, offset, into, length);
+    }
+
+    private int read(FileChannel source, long offset, byte[] into, int length) throws IOException {
       ByteBuffer buffer = readBuffer.get();
       for (int done = 0; done < length; ) {
         int skip = (int) ((offset + done) % BLOCK);
         int wanted = Math.min(CHUNK, Math.ceilDiv(skip + length - done, BLOCK) * BLOCK);
-        int got = channel.read(buffer.clear().limit(wanted), offset + done - skip) - skip;
+        int got = source.read(buffer.clear().limit(wanted), offset + done - skip) - skip;
         if (got <= 0) {
           return done;
         }
@@ -193,7 +207,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void close() {
-      try {
+      try (throughCache) {
         channel.close();
       } catch (IOException ignored) {
         // All that matters in the file has been synced.
