@@ -74,7 +74,7 @@ A returning node fetched 10 s of log in 1.5 s, from two survivors that were near
 At twice that rate, the worst second's p99 was 224 ms. We first took the overload for a stall, since final answers fell to 42 a second, but the driver turns to polling when it is short of connections.
 
 At three times, the survivors read 250 to 770 MB a second for it, because
-each shard reads through the others' entries. We did not change that, since smaller reads would cost more operations on disks that limit those.
+each shard reads through the others' entries. We did not change that, since smaller reads would cost more operations on disks that limit those. They now [share the page cache](five-copies-built.md#two-that-return).
 
 A dead node's three shards go two to one survivor and one to the other, each to a loop that already leads one. Only more shards could even that out, and we did not try it.
 

@@ -38,7 +38,7 @@ Each planted bug was run for 40 s on seeds that are founded with five:
 
 ## On real nodes
 
-The history checker ran five nodes on four shared cores, under a light load. Its probes are 0.2 s apart, and two in a row may wait a second each on a faulty node, which a gap includes.
+The history checker ran five nodes on four shared cores, under a light load. Its probes are 0.2 s apart. These gaps are [overstated](#the-faults-again).
 
 | fault | longest gap, s |
 | --- | --- |
@@ -59,7 +59,7 @@ On a quiet machine, five nodes of 4 cores took 5,000 checkouts and 5,000 events 
 | One dies while another restarts | 1 | 273 | |
 | One dies while another stalls | 1 | 624 | |
 
-**The rate is not settled.** We searched for the highest rate with a p99 of 100 ms, on five nodes of 2 cores. To save time, three copies and five ran side by side, on cores of their own but one disk.
+**The rate was not settled** until [later](#the-rate). We searched for the highest rate with a p99 of 100 ms, on five nodes of 2 cores. To save time, three copies and five ran side by side, on cores of their own but one disk.
 
 | pair | three copies | five copies | share |
 | --- | --- | --- | --- |
@@ -102,6 +102,59 @@ So a disk that all five share can spoil the p99 at a light load, as in that run.
 Five real nodes on three crowded cores were also overloaded for 15 s, once with each number. Five copies finished 87% as many checkouts as three, at 3.0 ms of CPU against 2.5, and recovered 10 to 20 s later than three did. Those waits are noisy.
 
 `StormTest`'s slow recoveries are as described above. Of 3,000 storms, all 12 that took over 8 s had a 20 ms disk and a checkpoint at every entry. So only storms with such checkpoints now get 30 s.
+
+## A second independent test
+
+By then the runtime had gained a warm-up before leading, claims, rests for slow hosts, copies that yield, and routers. A reading of those found nothing that assumes three.
+The public `Sim` did, and `Sim.withReplicas(5)` now explores five nodes. 600 seeds of a bank with a restart, an upgrade and a day of schedules passed on it.
+
+### The rate
+
+Each search for the highest rate with a p99 of 100 ms had a quiet machine to itself. There is one search for each figure.
+
+| five nodes of | three copies | five copies | share | CPU-µs a checkout |
+| --- | --- | --- | --- | --- |
+| 4 cores | 57,456 | 48,315 | 84% | 298 and 331 |
+| 2 cores | 32,715 | 28,728 | 88% | 283 and 317 |
+
+### The faults, again
+
+The history checker's four scenarios lost nothing, but `fivesingle5` failed with a gap of 2.6 s when two nodes froze. The fault was the checker's.
+A probe shunned any node that had just given 503, as the sound ones do during an election, and learnt of a frozen node only after 2 s. So from 1 s to 2.2 s nearly every probe went to the frozen ones.
+Probes now mostly go to nodes that are serving, and the limit fell from 2.6 s to 2.2. These are single runs, on four crowded cores:
+
+| fault | longest gap, s |
+| --- | --- |
+| Two die, and return with empty disks; with old ones | 1.2; 1.0 |
+| One dies while another restarts; stalls | 1.0; 1.8 |
+| Two stall | 1.6 |
+| The home is cut off; a survivor restarts; the home returns (with the old probes) | 2.2; 7.0; 0.6 |
+
+A switch of home and back gave no 503. In `fivechaos7` some shards waited 42 s, while two wiped nodes had yet to catch up and first one other node and then another was dead.
+
+### Two that return
+
+Two of five nodes died for 30 s under 5,000 checkouts and 5,000 events a second, on a quiet machine. The gap was 0.3 to 0.4 s, also when both disks were wiped.
+But the p99 from 7 s after the deaths should be under 100 ms, and often was not. It was about 30 ms, except while the two caught up.
+
+Each shard [reads through the others' entries](cold-nodes.md#catching-up), and the log bypassed the page cache. So each survivor read its log once for each shard that it led and each peer, which is ten times.
+
+| option | verdict |
+| --- | --- |
+| Read each entry by itself | Not built. It takes thousands of operations a second, which many disks don't have. |
+| Keep the last spans in the process | Not built. Shards catch up at different speeds. |
+| **Read finished segments through the page cache** | Chosen. The segment that is being written stays direct, so no commit waits for a page that is being read. |
+
+| | direct | through the cache |
+| --- | --- | --- |
+| Read from the disk, at 15% of the load, in one run each | 2,450 MB | 690 MB |
+| Healthy after the start, s | 13.5 to 15.8 | 11.5 to 14.2 |
+| The p99 from 7 s after the deaths, ms | 111, 119, 98 | 94, 122, 65 |
+| The worst 2 s of the return, ms | 140, 144, 126 | 203, 212, 92 |
+
+**We had expected that to end the waits, and it only shortened them,** from about 8 s to 6. Three runs each are too few to show a better p99.
+What stands in the way is probably [the pace of copying](yielding.md). It starts at 256 MB/s on an idle host, and rises until syncs are over 20 ms late for 8% of the time. A checkout has six commits, and with two nodes behind each needs all three others.
+The survivors still read up to 400 MB/s, from the one disk to which the returning nodes wrote. We did not try a gentler pace, or a disk for each node.
 
 ## Not built
 
