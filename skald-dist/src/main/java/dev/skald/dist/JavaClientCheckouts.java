@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /** Lets the verifier send its checkouts through the Java client, with the default options. */
@@ -79,6 +80,9 @@ public final class JavaClientCheckouts implements CheckoutClient {
 
   /** The audit then holds the client to its word that a start had no effect. */
   private static Answer answer(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return answer(failure.getCause());
+    }
     byte[] why = failure.toString().getBytes(UTF_8);
     if (!(failure instanceof SkaldException error)) {
       return new Answer(500, why, 0);
