@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.scheduler.Load;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares each node with the whole cluster, and decides on its {@link Relief}. A node rests when
  * its work queues and the typical node would run that work much faster. So a slow node that copes
- * is left alone, and so is a cluster that is overloaded everywhere. See journal/slow-trios.md.
+ * is left alone. So is any node while most others can't keep up, since a rest takes capacity away
+ * and its copies add work. See journal/slow-trios.md.
  *
  * <p>Only the reliefs are stored. A new leader of the directory gathers its evidence afresh.
  */
@@ -64,6 +66,7 @@ final class Speeds {
     List<ShardSpec> led = List.of();
     long heardAt;
     double busy;
+    double queueing;
 
     /** For how long it has queued its work and been slow, less the time in which it has not. */
     long lagging;
@@ -83,6 +86,7 @@ final class Speeds {
       this.pace = pace;
       heardAt = now;
       busy = pace.load().busy();
+      queueing = pace.load().queueing();
     }
   }
 
@@ -106,6 +110,7 @@ final class Speeds {
     watch.led = led;
     watch.heardAt = now;
     watch.busy += (pace.load().busy() - watch.busy) / 4;
+    watch.queueing += (pace.load().queueing() - watch.queueing) / 4;
     boolean lags = pace.queues() && pace.speed() < WORTH_RESTING * typicalSpeed;
     long credit = led.isEmpty() ? step / IDLE_PARTS : step;
     watch.lagging = Math.clamp(watch.lagging + (lags ? step : -credit), 0, EVIDENCE_MILLIS);
@@ -140,10 +145,19 @@ final class Speeds {
     // With no node besides a shard's own, its replicas' comparison of each other says it all.
     if (watches.size() > state.copies()) {
       watches.forEach(review::excuse);
-      watches.forEach(review::judge);
-      review.spread();
+      if (halfKeepUp()) {
+        watches.forEach(review::judge);
+        review.spread();
+      }
     }
     return review.changed.values();
+  }
+
+  /** Whether half of the nodes that have work, or more, have lately kept up with it. */
+  private boolean halfKeepUp() {
+    List<Watch> working = watches.values().stream().filter(w -> w.pace.turns() > 0).toList();
+    long keepingUp = working.stream().filter(w -> new Load(w.busy, w.queueing).keepsUp()).count();
+    return 2 * keepingUp >= working.size();
   }
 
   /** The median among the nodes that have work. */

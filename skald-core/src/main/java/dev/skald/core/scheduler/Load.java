@@ -36,7 +36,12 @@ public record Load(double busy, double queueing) {
 
   /** Whether it may be given more. A loop may be neither congested nor have room. */
   public boolean hasRoom() {
-    return queueing < MOST_QUEUEING_WITH_ROOM && busy < MOST_BUSY_WITH_ROOM;
+    return keepsUp() && busy < MOST_BUSY_WITH_ROOM;
+  }
+
+  /** Whether work seldom has to wait, however busy it is. */
+  public boolean keepsUp() {
+    return queueing < MOST_QUEUEING_WITH_ROOM;
   }
 
   /** Whether it could carry twice its work, which larger batches would make far cheaper. */

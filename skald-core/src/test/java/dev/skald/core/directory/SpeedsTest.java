@@ -168,6 +168,30 @@ class SpeedsTest {
   }
 
   @Test
+  void aSlowNodeKeepsItsShardsUntilOthersCanTakeThem() {
+    Hosts hosts = new Hosts(12, 0.5);
+    List<Integer> trio = hosts.slowATrio(0.3);
+    for (int second = 0; second < 30; second++) {
+      // Work that arrives whether or not it is done keeps every host queueing.
+      hosts.cluster.pace(
+          node ->
+              new NodeSpeed(
+                  new Load(0.95, trio.contains(node) ? 1 : 0.3),
+                  (long) (1000 * hosts.speeds[node]),
+                  true,
+                  false,
+                  false));
+    }
+
+    assertThat(hosts.relieved()).isEmpty();
+    assertThat(hosts.cluster.orders).isZero();
+
+    hosts.run(10);
+
+    assertThat(hosts.relieved()).containsExactlyInAnyOrderElementsOf(trio);
+  }
+
+  @Test
   void aGuestIsOfTheHomeZone() {
     PaperCluster cluster = new PaperCluster(30, 1, 5, n -> new Site("z" + n % 5 / 2, "", "m" + n));
     cluster.nodes.replaceAll(node -> node.zone().equals("z0") ? node.atHome(1) : node);
