@@ -543,7 +543,8 @@ public final class Calls implements CallIntake {
     long now = context.loop.millis();
     List<InFlightCall> waitedFor =
         passesOn ? flights.stream().filter(flight -> !flight.canBePassedOn()).toList() : flights;
-    return windDown.isOver(waitedFor, awaited.any(now), now, mostMillis);
+    boolean slowNode = passesOn && context.env.claims().slow();
+    return windDown.isOver(waitedFor, awaited.any(now), slowNode, now, mostMillis);
   }
 
   /** Just before {@link #close}, once all its batches have committed. */

@@ -14,6 +14,13 @@ final class WindDown {
   /** An attempt is allowed twice its action's usual time, and at least this. */
   private static final long LEAST_ALLOWED_MILLIS = 1000;
 
+  /**
+   * A slow node holds every service for this long. It makes attempts long and late itself, so the
+   * end of its wait would never come in sight.
+   */
+  private static final long HURRY_MILLIS = 4000;
+
+  private boolean hurries;
   private long expectedWait;
   private long since;
   private long lapsesAt = Long.MIN_VALUE;
@@ -22,11 +29,12 @@ final class WindDown {
    * Begins or continues it. Returns whether nothing is in flight, here or {@code elsewhere}, or the
    * wait is used up.
    */
-  boolean isOver(List<InFlightCall> flights, boolean elsewhere, long now, long mostMillis) {
+  boolean isOver(List<InFlightCall> flights, boolean elsewhere, boolean slowNode, long now, long mostMillis) {
     if (now >= lapsesAt) {
       since = now;
     }
     lapsesAt = now + LAPSE_MILLIS;
+    hurries = slowNode && now - since < HURRY_MILLIS;
     long left = since + mostMillis - now;
     long longest = elsewhere ? left : 0;
     for (InFlightCall flight : flights) {
@@ -38,7 +46,7 @@ final class WindDown {
   }
 
   boolean holds(Throttle service, long now) {
-    return now < lapsesAt && expectedWait <= allowed(service.quickestMillis());
+    return now < lapsesAt && (hurries || expectedWait <= allowed(service.quickestMillis()));
   }
 
   private static long allowed(double usualMillis) {

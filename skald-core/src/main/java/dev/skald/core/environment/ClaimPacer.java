@@ -85,6 +85,10 @@ public final class ClaimPacer {
     setbackAt = slow ? now : setbackAt;
   }
 
+  public synchronized boolean slow() {
+    return slow;
+  }
+
   public synchronized long millisSinceSetback(long now) {
     return now - setbackAt;
   }

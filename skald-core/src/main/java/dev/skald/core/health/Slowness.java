@@ -21,6 +21,9 @@ final class Slowness {
   /** A longer gap between two looks was a pause, and says nothing of the time in between. */
   private static final long LONGEST_STEP_MILLIS = 200;
 
+  /** Unless it lagged at both. A starved node gets few looks. */
+  private static final long LONGEST_LAG_MILLIS = 600;
+
   /** With its peers away it lags behind nobody, which counts this many times less. */
   private static final long UNCOMPARED_PARTS = 10;
 
@@ -28,6 +31,7 @@ final class Slowness {
   private long evidence;
   private long probation;
   private long recoveredAt;
+  private boolean lagged;
   private boolean slow;
 
   Slowness(long now) {
@@ -40,7 +44,9 @@ final class Slowness {
    * to compare it with. Returns whether it is slow.
    */
   boolean update(boolean lagging, boolean compared, long now) {
-    long step = Math.min(now - lookedAt, LONGEST_STEP_MILLIS);
+    long step =
+        Math.min(now - lookedAt, lagging && lagged ? LONGEST_LAG_MILLIS : LONGEST_STEP_MILLIS);
+    lagged = lagging;
     lookedAt = now;
     long credit = slow && !compared ? step / UNCOMPARED_PARTS : step;
     evidence =

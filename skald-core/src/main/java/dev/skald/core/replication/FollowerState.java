@@ -4,6 +4,9 @@ import dev.skald.core.replication.RaftMessage.AppendEntries;
 
 /** What a follower knows of its leader. The latest is kept after the role has ended. */
 final class FollowerState implements Role {
+  /** How long a word of its lag stands. On a starved node, any time would pass between ticks. */
+  private static final int LAG_TICKS = 3;
+
   /** The last news of the leader. */
   private enum News {
     HEARD,
@@ -24,7 +27,7 @@ final class FollowerState implements Role {
   private long committed;
   private boolean allInSync;
   private Lag lag = Lag.NONE;
-  private long laggingUntil = Long.MIN_VALUE;
+  private int lagTicksLeft;
 
   /** As this follower last said. */
   Readiness readiness = Readiness.FOLLOWING;
@@ -78,13 +81,17 @@ final class FollowerState implements Role {
     return allInSync;
   }
 
-  void lagging(Lag lag, long now) {
+  void lagging(Lag lag) {
     this.lag = lag;
-    laggingUntil = now + Timing.MISSED_BEATS;
+    lagTicksLeft = LAG_TICKS;
   }
 
-  Lag lag(long now) {
-    return now < laggingUntil ? lag : Lag.NONE;
+  void tick() {
+    lagTicksLeft = Math.max(0, lagTicksLeft - 1);
+  }
+
+  Lag lag() {
+    return lagTicksLeft > 0 ? lag : Lag.NONE;
   }
 
   @Override

@@ -96,7 +96,7 @@ final class Raft {
 
   /** See {@link Replica#lag}. */
   Lag lag() {
-    return role instanceof FollowerState following ? following.lag(context.now()) : Lag.NONE;
+    return role instanceof FollowerState following ? following.lag() : Lag.NONE;
   }
 
   boolean behind() {
@@ -118,6 +118,9 @@ final class Raft {
   }
 
   void tick() {
+    if (role instanceof FollowerState following) {
+      following.tick();
+    }
     if (!(role instanceof LeaderState leading)) {
       timer.tick();
       return;
@@ -264,7 +267,7 @@ final class Raft {
 
   void onLagging(Lagging notice) {
     if (role instanceof FollowerState following && notice.term() == term()) {
-      following.lagging(notice.lag(), context.now());
+      following.lagging(notice.lag());
     }
   }
 
