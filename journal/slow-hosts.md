@@ -73,3 +73,20 @@ If a slow disk or link holds a full host's shards up, its loop or its partners' 
 
 **The 762 verdicts among 468 hosts were mostly true.** In the 5 s around a verdict, the median host lost 30% of its time, and three in four lost over 20%, against a mean of a tenth for all hosts.
 They were a third idle, so this rule would change few of them, and their partners had room. Half of the verdicts lasted over 20 s.
+
+## A host that is starved
+
+All our runs had let the slow host run for 30% of each 50 ms. We tried 10% of each 200 ms, on three crowded nodes of two cores at 1,000 checkouts a second. Writes then waited for up to 8.6 s, and on 0.5.0 for up to 5.6. There were two causes.
+
+- **The verdict took 1.8 to 9 s.** Such a node's rounds last 0.4 to 1 s. A leader's word of its lag stood for 250 ms, so it had often lapsed by the next tick, and counted as keeping up.
+  It now stands for three ticks, and the time between two lagging looks counts for up to 600 ms. In six runs the verdict then took 1.6 to 2.0 s. No test shows this, since a simulated node that resumes catches up at once.
+- **The hand-over then took until the fault ended.** It waits for the attempts whose answers can't be passed on, and holds new ones only once the wait should end within the service's quickest action.
+  The host had stretched its charges to 0.8 s, while its rare refunds still seemed to take 75 ms. So nothing was held, and the last attempt never came.
+
+| option | longest gap, s |
+| --- | --- |
+| Only the prompt verdict, and 4 s of grace for attempts that are late | 9.2, 9.8, 5.6, 6.6. We had guessed that they were late, but they were on time by their own stretched measure. |
+| Wait 2 s at most, as a stop does | Not built. A slow action's plain decline would be left in doubt at each verdict. |
+| **A slow node holds all such attempts for its first 4 s** | 3.3, 5.1 |
+
+Two shards of three then left within 1.2 to 2.3 s of the verdict, and the last after about 4 s. We did not trace that one. Such a leader reads its followers' answers late, and at times finds neither fit to take over.

@@ -25,3 +25,21 @@ The training is as long as the load calls for, and clients come much sooner than
 
 That last row asked for only 340 requests. But the training's node takes up to 3 s to start, so any wait is a long one, and the threshold is now 0.5.0's on any number of cores.
 A first sample of the load can hold the end of the node's backlog, so a second is taken half a second later.
+
+## Mixes of troubles
+
+These are single runs on three nodes of four cores, with a second such cluster beside them on an otherwise quiet machine. Every audit passed.
+
+| mix | 0.5.0 | now |
+| --- | --- | --- |
+| A restart, an empty disk, a restart and an old disk in 33 s, at 5,000 checkouts and 5,000 events a second: healthy after, s | 12.0, 14.9, 11.8, 17.8 | 8.4, 8.9, 8.5, 11.4 |
+| The p99 from 2 s after each fault was due, ms | 70, 876, 1,128, 1,078, as its disk faults came 5 s late | 71, 78, 66, 77 |
+| One host is slow while the others restart in turn, at 5,000 and 10,000: the worst second's p99, and the 429s | 7 s; 13,268 | 1 s; 5,512 |
+| A host limps, dies and returns, at 10,000 and 20,000: the p99 in each stage, ms | 65, 50, 94 | 74, 43, 158, while the machine's host was contended. The other cluster slowed in the same seconds. |
+| Each node restarts, 8 s apart, at 10,000 and 10,000 | Not run | A p99 of up to 6 s for 6 s, when the one warm node stopped |
+| All die for 3 s, at 5,000 and 20,000: the gap, s, and the p99 from 10 s after the start, ms | 6.5; 33 | 7.6 and 6.9; 273 and 327 |
+
+**That last row may be a regression,** and we did not find a cause. Its 429s were 480,000 against 120,000. But on crowded nodes of two cores, in two pairs of runs, 0.5.0 was the worse both times.
+Of the gap, 3 s are the outage, 1.8 the start, 1.1 the elections with the log's replay, and the rest a cold leader's queue.
+
+A death at 25,000 checkouts a second, and one under 15,000 with a million reminders, ran side by side and both fell 10 s behind. Their drivers had four cores each and were saturated, so they show nothing.

@@ -29,7 +29,8 @@ final class WindDown {
    * Begins or continues it. Returns whether nothing is in flight, here or {@code elsewhere}, or the
    * wait is used up.
    */
-  boolean isOver(List<InFlightCall> flights, boolean elsewhere, boolean slowNode, long now, long mostMillis) {
+  boolean isOver(
+      List<InFlightCall> flights, boolean elsewhere, boolean slowNode, long now, long mostMillis) {
     if (now >= lapsesAt) {
       since = now;
     }
