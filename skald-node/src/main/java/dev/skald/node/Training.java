@@ -24,16 +24,14 @@ import java.util.stream.IntStream;
 /**
  * Puts nodes in this process under a made-up load, on loopback, so that the JVM learns and compiles
  * their code. It uses nothing of the user's application or cluster. For the start-up cache there
- * are three nodes, of which one restarts, a shard splits, and a rush overloads them. A node that
- * {@linkplain WarmUp warms up} runs one.
+ * are three nodes, of which one restarts, and a shard splits. A node that {@linkplain WarmUp warms
+ * up} runs one.
  */
 public final class Training {
   private static final int NODES = 3;
 
   /** The JVM keeps a profile only of the methods that ran often enough to be compiled. */
   static final int REQUESTS = 15_000;
-
-  private static final int CROWD = 1200;
 
   /** For each stage. A slow machine gets a shorter training, rather than a longer wait. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -101,7 +99,6 @@ public final class Training {
         nodes.add(start(NodeConfig.load(configs.getLast()), courier));
         Node.await(timeout, nodes.getLast()::healthy);
         split(nodes.getFirst(), visitors, timeout);
-        rush(NodeConfig.load(configs.getFirst()), visitors, timeout);
         long enough = Math.max(requests, visitors.answered() + requests / 3);
         Node.await(timeout, () -> visitors.answered() >= enough);
         return visitors.answers();
@@ -117,14 +114,6 @@ public final class Training {
     ShardSpec whole = node.topology().shards().getLast();
     Node.await(timeout, () -> visitors.split(whole.id() + "-" + whole.end(), node.adminToken()));
     Node.await(timeout, () -> node.topology().shards().getLast().id() != whole.id());
-  }
-
-  /**
-   * A node would otherwise discard its hottest code as a surge first fills a queue or a batch. Each
-   * of the crowd takes four of this process's files.
-   */
-  private static void rush(NodeConfig config, Visitors visitors, Duration timeout) {
-    visitors.rush(Math.min(CROWD, config.outboundConnections() / 3), timeout);
   }
 
   private static Skald start(NodeConfig config, CourierServer courier) {

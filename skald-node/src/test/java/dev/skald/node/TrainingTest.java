@@ -37,11 +37,8 @@ class TrainingTest {
               "call 200",
               "schedule 200",
               "read 200",
-              "split 200",
-              "crowd 200",
-              "flood 200",
-              "alarms 200")
-          .doesNotContainKeys("saga 400", "repeat 409", "crowd 409", "call 404", "call 500");
+              "split 200")
+          .doesNotContainKeys("saga 400", "repeat 409", "call 404", "call 500");
     } finally {
       nodes.parallelStream().forEach(Skald::close);
     }

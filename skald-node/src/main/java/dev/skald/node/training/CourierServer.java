@@ -5,17 +5,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
-import java.util.concurrent.locks.LockSupport;
 
 /** The outside service that the {@link Library} calls, on a free port of the loopback address. */
 public final class CourierServer implements AutoCloseable {
   /** The town to which it refuses to go. */
   static final String UNSERVED = "Nowhere";
-
-  /** The town whose parcels it holds, and then answers for all at once. */
-  static final String DISTANT = "Thule";
-
-  private static final long HOLD_NANOS = 200_000_000;
 
   private final ServerSocket listener = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
 
@@ -41,11 +35,7 @@ public final class CourierServer implements AutoCloseable {
   private static void serve(Socket socket) {
     try (HttpSocket http = new HttpSocket(socket)) {
       for (long parcel = 0; ; parcel++) {
-        String request = http.read().body();
-        if (request.contains(DISTANT)) {
-          LockSupport.parkNanos(HOLD_NANOS - Math.floorMod(System.nanoTime(), HOLD_NANOS));
-        }
-        boolean refused = request.contains(UNSERVED);
+        boolean refused = http.read().body().contains(UNSERVED);
         http.write(
             refused ? "HTTP/1.1 422 Unprocessable Content" : "HTTP/1.1 200 OK",
             "{\"id\":\"parcel-" + parcel + "\"}");

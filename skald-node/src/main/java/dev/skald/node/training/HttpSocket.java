@@ -63,11 +63,7 @@ final class HttpSocket implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    try {
-      socket.close();
-    } catch (IOException harmless) {
-      // The descriptor is freed all the same.
-    }
+  public void close() throws IOException {
+    socket.close();
   }
 }

@@ -16,7 +16,6 @@ import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import java.net.URI;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
@@ -106,10 +105,10 @@ public final class Library {
     }
 
     @Exposed
-    public record Subscribe(String subject, long dueAt) implements Event<Member> {
+    public record Subscribe(String subject, long millis) implements Event<Member> {
       @Override
       public Member apply(Member member, Turn<Member> turn) {
-        turn.schedule(subject, Instant.ofEpochMilli(dueAt), new Notify(subject));
+        turn.schedule(subject, turn.now().plusMillis(millis), new Notify(subject));
         return member;
       }
     }
