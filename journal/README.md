@@ -175,7 +175,8 @@ Read these first. Every other entry follows, by subject.
 | [Resident channels](resident-channels.md) | One record a batch for each channel, and why old messages are padded. |
 | [Housekeeping rides](housekeeping.md) | A receipt can be lazy if the other end watches for the loss, so a step stays unconfirmed until its reply is handled. |
 | [Spacing commits](spacing-commits.md) | Wait by the chance that all cores are busy. A small host's cost is its cycle of wake-ups, and not its work. |
-| [The whole peak on twelve cores](the-whole-peak.md) | It still lacks a core or two. An event costs 17.6 µs, against a least of 3.9. |
+| [The whole peak on twelve cores](the-whole-peak.md) | It still lacks a core or two, and may fill the disk's bandwidth. An event costs 17.6 µs, against a least of 3.9. |
+| [Surges](surges.md) | The first quarter of a second sets the p99, as it did in 0.5.0. A rush in the training did not shorten it. |
 | [A core for each loop](a-core-for-each-loop.md) | Near the highest rate, loops waited behind each other for a fifth as long as they ran. |
 | [A light load](light-load.md) | Only one shard is cheap and quick enough, and it can't split in time for a surge. Looking at a file made its syncs slower. |
 | [Messages that stay on a shard](own-messages.md) | Hashing the key alone puts a saga beside its order, and saves two commits. |

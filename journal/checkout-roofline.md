@@ -44,7 +44,7 @@ Threads were timed on a quiet machine, at 78,000 a second with the Java client a
 | Over HTTP/1.1, with two exchanges of their own | **192** | **125** | Two sends and two reads, of which a send is about 18 µs |
 
 Nodes use about 10.8 of their 12 cores flat out, and a p99 of 100 ms holds up to about 85% of that. So 137 µs allows 67,000 a second, and 192 allows 48,000. The targets need 115 and 167 µs.
-The floors would allow 115,000 and 73,000, so both paths are within twice their limits. Disks and the network are nowhere near theirs: a node logs under 100 MB a second.
+The floors would allow 115,000 and 73,000, so both paths are within twice their limits. Disks and the network are nowhere near theirs: a node logs under 100 MB a second. [The whole peak](the-whole-peak.md#the-disk-is-a-suspect) may be another matter.
 
 ## What stands in the way
 

@@ -36,6 +36,61 @@ In a burst the stores now take up to 2.6 cores, where they had stayed under 2, a
 It now also has a quarter of the stores' memory, and their filters keep the size that they had. In the first 5 s of the burst a node fired 6, 18 and 33 thousand a second with it, and 3, 22 and 14 without, so the gain is not proven.
 We have not measured what the smaller cache of blocks costs a node that reads its disk directly.
 
+## Second by second
+
+We ran the peak again with each thread's CPU read every 2 s. These are single runs of a build from before the rule below, on a quiet machine, and were not audited. Both at the whole peak had the larger share for late schedules switched off.
+
+| | checkouts' p50; p99 before the reminders, ms | in their first 6 s | afterwards | the last reminder, s |
+| --- | --- | --- | --- | --- |
+| Four fifths of the peak | 27 to 36; 47 to 89 | 114 to 138; 186 to 235 | As before | 7.1 |
+| The whole peak | 59 to 423; 120 to 872 | Seconds | Seconds | 25 |
+| The same, with bulk work stopped at 96 KB a batch, and batches of up to 128 KB spaced by up to 12 ms | 38 to 47; 70 to 87 | 82 to 92; 141 to 181 | Seconds | 23 |
+
+Four fifths missed only the events' p99, with 276 ms against 250. The checkouts' was 190.
+
+| cores, on all three nodes, in the third run | before | in the burst | once overloaded |
+| --- | --- | --- | --- |
+| Shard loops | 6.5 | 6.9 | 5.1 to 6.2 |
+| Client loops | 1.3 | 1.2 | 1.7 to 2.2 |
+| Stores | 1.5 | 2.3 | 1.5 |
+| The log's writers | 0.5 | 0.4 | 0.2 |
+| Compilers | 0.3 | 0.4 | 0.3 to 1.4 |
+| The collector and the rest | 0.2 | 0.2 | 0.4 |
+| **In all** | **10.3** | **11.4** | **about 10.5** |
+
+**The roofline of those ten seconds.** At their flat-out costs of 183, 17.6 and 20.8 µs, the checkouts, events and reminders need 46, 35 and 42 core-seconds. That is 123, of the 114 that the nodes can use.
+So every part must get about a tenth cheaper before any scheduling can pass. New profiles showed no method of ours over 1%, and we found two cuts of under 0.5% each.
+
+### Bulk work leaves awaited batches small
+
+The scheduler gives bulk work a loop's spare time. But over half of a reminder's cost falls later, on followers and stores. And a slow commit left the leader more spare time, in which it filled a larger batch.
+
+While its host is short of CPU, bulk work now stops at 128 KB in a batch that somebody awaits. Its rate then falls with that of commits, whatever has slowed them. Overdue schedules are exempt,
+and so are hosts with spare CPU, where a long round trip would otherwise limit the rate.
+
+Nodes of two cores on a crowded machine fired 800,000 reminders beside a fifth of the peak. The limits took turns, twice, unaudited. We chose 128 KB from between two of them, and have no quiet run of it.
+
+| bulk work stops at, KB | checkouts' p50 in the burst's first 4 s, ms | their worst second's p99 | the last reminder, s |
+| --- | --- | --- | --- |
+| 512, as before | 182; 150 | 370; 288 | 7.2; 5.8 |
+| 192 | 152; 129 | 305; 278 | 5.5; 5.1 |
+| 96 | 129; 108 | 288; 207 | 6.9; 6.3 |
+
+### The disk is a suspect
+
+The third run collapsed while no loop was over 89% busy, and the log's writers made few syncs. So CPU was not what it lacked then. We had thought the disk far from its limit, but had counted only the log.
+
+| MB a second, written by three nodes | at a fifth of the peak | over 11 s with 800,000 reminders | the whole peak, by multiplying |
+| --- | --- | --- | --- |
+| The log | 40 | 61 | up to 200 |
+| Zeroing the log's new segments, until it has 2 GiB | 40 | 61 | up to 200 |
+| Stores | 49 | 107 | 245 |
+
+Two million reminders add about 2.7 GB. So the burst asks for up to 900 MB a second, and stores read a part of theirs back. One such virtual disk, which all three nodes share, wrote 0.9 to 1.3 GB a second for `dd`.
+
+**That is not proved.** We ran the peak without zeroing, with compressed rows, and with no disk. But that machine's host took up to a quarter of its cores away, and none of those runs ended. So we changed nothing.
+They are the next thing to try. If the disk is the cause, segments could go unzeroed while frames are large, since zeroing [gains little then](write-ahead-log.md#how-to-sync).
+
 ## Cheaper events
 
 Three nodes in one process took batches of 400 events flat out, for 2 million customers with uneven keys. The old and new builds ran at once, on two cores each of a crowded machine, where two runs of one build differed by 2 to 6%.
