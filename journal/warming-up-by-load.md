@@ -43,3 +43,18 @@ These are single runs on three nodes of four cores, with a second such cluster b
 Of the gap, 3 s are the outage, 1.8 the start, 1.1 the elections with the log's replay, and the rest a cold leader's queue.
 
 A death at 25,000 checkouts a second, and one under 15,000 with a million reminders, ran side by side and both fell 10 s behind. Their drivers had four cores each and were saturated, so they show nothing.
+
+## The last runs
+
+`restart-at-peak` then ran alone on a quiet machine, once on each build.
+
+| | p99 before the death, ms | from 5 s after it | with the return | 429s |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 39 to 60 | 150 | 251 | 25,000 |
+| f68d1fff | 48 to 63 | 7,680 | 3,396 | 209,000 |
+
+**This may be a regression, and we did not trace it.** The survivors were 5 to 7 s behind before the dead node was started, so its warming up is not the cause. No node was found slow.
+One shard changed hands for congestion 3 s after the death, which 0.5.0 never does, and that is the first thing to take out. But the earlier, saturated run fell behind with no such hand-over. Two nodes have almost no room at this rate, so a few percent more CPU for a checkout would also explain it.
+
+Three benchmarks ran side by side on nodes of two cores, while the machine's host kept its cores waiting for 327 s in all. `return` and `nine-oclock` [missed their targets](../docs/performance.md#bad-days) widely, and broke no promise.
+In `copy`, a join took 106 s, and a rebuild ended 73 s after the death. We stopped it during its audit, so it has no waits. `backlog` and `upkeep` were not run.
