@@ -144,30 +144,48 @@ public final class FinalState {
 
   /**
    * Waits until all running replicas have saved all that they applied, so that a store is the whole
-   * state.
+   * state. Only a shard whose own saved pace is still changing gets more than a minute.
    */
   public static void awaitCheckpoints(Cluster cluster) {
-    List<String> paces = List.of();
-    for (long waited = 0; !allSaved(cluster); waited += 500) {
+    Map<Integer, List<String>> halfway = Map.of();
+    List<Set<Integer>> unsavedAtEachLook = new ArrayList<>();
+    for (long waited = 0; ; waited += 500) {
+      List<List<ShardStatus>> byNode = cluster.nodes().stream().map(cluster::status).toList();
+      if (allPlaced(cluster, byNode)) {
+        unsavedAtEachLook.add(unsavedShards(byNode));
+        if (unsavedAtEachLook.getLast().isEmpty()) {
+          return;
+        }
+      }
       if (waited == CHECKPOINT_MILLIS / 2) {
-        paces = savedPaces(cluster);
+        halfway = savedPaces(cluster);
       } else if (waited == CHECKPOINT_MILLIS || waited == PACE_MILLIS) {
+        Map<Integer, List<String>> changed = savedPaces(cluster);
+        changed.entrySet().removeAll(halfway.entrySet());
         Invariant.EVERYTHING_ENDS.require(
-            waited < PACE_MILLIS && !paces.equals(savedPaces(cluster)),
+            waited < PACE_MILLIS
+                && unsavedAtEachLook.stream().anyMatch(changed.keySet()::containsAll),
             () -> "Replicas never come to rest: " + cluster.describe());
       }
       cluster.time().runFor(500);
     }
   }
 
-  private static List<String> savedPaces(Cluster cluster) {
-    return rowsOf(cluster, Table.SERVICE).map(row -> Arrays.toString(row.getValue())).toList();
+  /** By shard. One that has saved none is left out. */
+  private static Map<Integer, List<String>> savedPaces(Cluster cluster) {
+    Map<Integer, List<String>> paces = new HashMap<>();
+    for (ShardSpec shard : cluster.topology().shards()) {
+      rowsOf(cluster, shard, Table.SERVICE)
+          .map(row -> Arrays.toString(row.getValue()))
+          .forEach(
+              pace -> paces.computeIfAbsent(shard.id(), unused -> new ArrayList<>()).add(pace));
+    }
+    return paces;
   }
 
-  private static Stream<Map.Entry<byte[], byte[]>> rowsOf(Cluster cluster, Table table) {
-    return cluster.topology().shards().stream()
-        .map(shard -> cluster.node(shard.nodes().getFirst()).disk().rows(shard.id()))
-        .flatMap(rows -> rows.entrySet().stream())
+  private static Stream<Map.Entry<byte[], byte[]>> rowsOf(
+      Cluster cluster, ShardSpec shard, Table table) {
+    return cluster.node(shard.nodes().getFirst()).disk().rows(shard.id()).entrySet().stream()
         .filter(row -> row.getKey()[0] == table.id());
   }
 
@@ -179,14 +197,15 @@ public final class FinalState {
   /** How many rows the shards, once at rest, have in that table. */
   public static long count(Cluster cluster, Table table) {
     awaitCheckpoints(cluster);
-    return rowsOf(cluster, table).count();
+    return cluster.topology().shards().stream()
+        .flatMap(shard -> rowsOf(cluster, shard, table))
+        .count();
   }
 
-  private static boolean allSaved(Cluster cluster) {
-    Map<Integer, Long> applied = new HashMap<>();
+  private static boolean allPlaced(Cluster cluster, List<List<ShardStatus>> byNode) {
     for (Node node : cluster.nodes()) {
-      List<ShardStatus> replicas = cluster.status(node);
-      if (node.up() && replicas.size() < cluster.topology().shardsOn(node.index()).size()) {
+      if (node.up()
+          && byNode.get(node.index()).size() < cluster.topology().shardsOn(node.index()).size()) {
         return false;
       }
       for (ShardSpec shard : cluster.topology().shards()) {
@@ -196,15 +215,23 @@ public final class FinalState {
           return false; // A replica that has moved must be deleted.
         }
       }
+    }
+    return true;
+  }
+
+  private static Set<Integer> unsavedShards(List<List<ShardStatus>> byNode) {
+    Map<Integer, Long> applied = new HashMap<>();
+    Set<Integer> unsaved = new HashSet<>();
+    for (List<ShardStatus> replicas : byNode) {
       for (ShardStatus replica : replicas) {
         if (replica.checkpointed() < replica.applied()
             || applied.computeIfAbsent(replica.shard(), unused -> replica.applied())
                 != replica.applied()) {
-          return false;
+          unsaved.add(replica.shard());
         }
       }
     }
-    return true;
+    return unsaved;
   }
 
   /** Each store drops expired rows when it likes, so only those may be missing. */
