@@ -6,9 +6,11 @@ from collections import Counter, defaultdict
 import finding
 import operating
 import registers
+import restores
 import sagas
 import schedules
 import trees
+import watches
 from history import answered, began, may_have_acted
 from shapes import family
 from load import PROBES
@@ -320,9 +322,12 @@ def run(h, plan):
     h.index()
     h.retention, h.given_up = plan.retention * 1e6, operating.given_up(h)
     for part in (lists, messages, client_order, schedules.check_all, deletions, actions, sagas.check_all, registers.check_all,
-                 used_ids, errors, refused_events, hook_ledger, feed_and_scans, trees.check_all, finding.check_all, operating.check_all):
+                 used_ids, errors, refused_events, hook_ledger, feed_and_scans, trees.check_all, finding.check_all, operating.check_all, restores.check_all):
         part(h, check)
+    watches.check_all(h, check, plan)
     liveness(h, check, plan)
+    for entry in (entry for log in h.logs.values() for entry in log if plan.most_ahead):
+        check("no turn follows a fast clock", entry["now"] * 1000 - h.wall(entry["mono"]) < plan.most_ahead * 1e6, entry)
     check.facts["attempts by status"] = dict(Counter(a["status"] for ops in h.ops.values() for op in ops for a in op["tries"]))
     check.facts["entries"] = sum(map(len, h.logs.values()))
     return check

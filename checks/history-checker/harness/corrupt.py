@@ -1,6 +1,7 @@
 """Damages a good history in one small way at a time. The checker must notice each."""
 import multiprocessing
 import os
+from itertools import pairwise
 
 import check
 from history import History, answered
@@ -281,6 +282,42 @@ def stale_index_row(h):
     last["rows"].append(next(row for op in h.of("lookup") if op["value"] == last["value"] for row in op["rows"] if row not in last["rows"]))
 
 
+def watched_pairs(h, kind):
+    return (pair for op in h.of("watch", "read") if op.get("watched") == kind for pair in pairwise(answered(op, 200)))
+
+
+def change_missed_by_a_watch(h):
+    """A poll that was woken by a write sits out its wait, and then says that nothing happened."""
+    a, b = next((a, b) for a, b in watched_pairs(h, "register") if b.get("wait") == 10 and b["t1"] - b["t0"] < 5e6
+                and a["body"]["state"]["value"] not in (0, b["body"]["state"]["value"]))
+    b.update(version=a["version"], body=a["body"], t1=b["t0"] + 10.1e6)
+
+
+def skip_not_told(h):
+    next(b for a, b in watched_pairs(h, "list") if b["body"]["state"]["n"] > a["body"]["state"]["n"] + 1)["skipped"] = False
+
+
+def version_kept_for_a_new_value(h):
+    a, b = next((a, b) for a, b in watched_pairs(h, "register") if a["body"] != b["body"])
+    b["version"] = a["version"]
+
+
+def restored_too_little(h):
+    for restored in h.restored:
+        restored["second"] += 3
+
+
+def restored_too_much(h):
+    for restored in h.restored:
+        restored["second"] -= 3
+
+
+def undo_lost_in_a_restore(h):
+    restored = h.restored[0]
+    next(entry for log in restored["logs"].values() for entry in log
+         if entry["k"] == "undo" and restored["sagas"][entry["v"].split("/")[0]] == "compensated")["k"] = "nothing"
+
+
 # For each scenario, the damage done to its history, and the check that must notice.
 DAMAGE = {
     "single3": {
@@ -300,6 +337,11 @@ DAMAGE = {
         later_schedule_fired_first: "5 an object's schedules fire in order",
         deadline_not_begun_anew: "5 no deadline or time-out is early",
     },
+    "archive3": {
+        restored_too_little: "a restored second has every write that was answered before it",
+        restored_too_much: "a restored second has no write that was sent after it",
+        undo_lost_in_a_restore: "after a restore, a saga is all applied or all undone",
+    },
     "erase3": {expired_saga_not_found: "3 a read or cancel of an expired saga gets 410"},
     "opcalm3": {
         applied_after_the_finding: "3 a call that was recorded as not applied is never applied",
@@ -307,6 +349,9 @@ DAMAGE = {
         purged_saga_started_again: "3 a purged saga tells a repeat from another start",
     },
     "newcalm3": {
+        change_missed_by_a_watch: "a watch misses no change in silence",
+        skip_not_told: "a watch says when it has skipped a value",
+        version_kept_for_a_new_value: "a watch's version changes with its value",
         child_not_undone: "2 a tree is all applied or all undone",
         child_ends_otherwise: "2 a tree ends as one",
         final_step_before_the_decision: "2 final steps follow the decision, children's first",

@@ -26,11 +26,12 @@ def began(op):
 class History:
     def __init__(self, folder):
         self.folder, self.ops = folder, defaultdict(list)
-        for name in ("ops", "typed", "audit-ops", "follow", "newer", "operate"):
+        for name in ("ops", "typed", "audit-ops", "follow", "newer", "operate", "watch"):
             for op in lines(folder / f"{name}.jsonl"):
                 self.ops[op["f"]].append(op)
         self.sagas = {op["id"]: op for op in self.ops["saga"]}
         self.calls, self.events = lines(folder / "service.jsonl"), lines(folder / "events.jsonl")
+        self.restored = lines(folder / "restored.jsonl")
         self.clocks = [event for event in self.events if event["event"] == "clock"]
         file = folder / "final.json"
         self.final = json.loads(file.read_text()) if file.exists() else {"sagas": {}, "states": {}, "journals": {}, "repeats": [], "hangs": {}}

@@ -320,6 +320,27 @@ class Nemesis:
             time.sleep(3)
             wrong.set_clock(0)
 
+    def clock_set_at_restart(self):
+        """A fast clock is set as its node restarts, while a second node is dead, and at times behind a slow link."""
+        wrong, *others = self.cluster.nodes
+        dead, delay = self.random.choice(others), self.random.choice([0, 0.05, 0.3, 0.7])
+        if not until(self.cluster.steady, 40):
+            return
+        with wrong.busy, dead.busy, self.fault("clock_set_at_restart", nodes=[wrong.name, dead.name], delay=delay):
+            wrong.set_clock(20)
+            time.sleep(2)
+            dead.stop()
+            time.sleep(3)
+            heal = delay and self.network.slow(wrong.number, delay)
+            wrong.stop()
+            wrong.set_clock(0)
+            wrong.start()
+            time.sleep(self.random.uniform(0, 12))
+            dead.start()
+            time.sleep(6)
+            if heal:
+                heal()
+
     def slow_disk(self, name="slow_disk", count=1):
         nodes = self.random.sample(self.cluster.nodes, min(count, len(self.cluster.nodes)))
         sync, read = self.random.choice([(0.03, 0), (0.3, 0.002), (1.5, 0), (0, 0.005), (0.02, 0.03), (0, 0.3)][:4 if count > 1 else 6])

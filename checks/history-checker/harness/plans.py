@@ -26,7 +26,9 @@ class Plan:
     bugs: str = "none"  # Or "planted", or "slow" for handlers that get moved off the loop.
     cold: bool = False  # Most work goes to 2,500 large objects, and every read of a file takes a millisecond.
     one_fault_at_a_time: bool = False  # Then the promise of a new leader within 2 s is checked.
+    most_ahead: int = 0  # If set, no turn's time may be more seconds ahead. It allows for a second, and for slow links.
     must_break: tuple = ()
+    archive: bool = False  # Keeps the continuous archive in SeaweedFS, and restores three seconds from it.
     routers: int = 0
     replicas: int = 3
     regions: str = ""  # Each node's zone. Leaders are at home in a, or else b, which is 5 ms away. c is 70 ms from both.
@@ -80,6 +82,7 @@ SCENARIOS = {
                        loop(["split"], (4, 8)), loop(["service_down"], (25, 40))], SNAPSHOTS),
     "clock3": Plan(3, [lasts(80), loop(["wrong_clock", "two_clocks"], (0, 2)), loop(["pause", "stutter"], (8, 14)),
                        loop(NETWORK, (6, 12))], SNAPSHOTS),
+    "setclock3": Plan(3, [lasts(100), loop(["clock_set_at_restart"], (1, 3))], {"loops": 1}, 120, 60, most_ahead=10),
     "expiry3": Plan(3, [lasts(70), loop(["wrong_clock"], (0, 2)), loop(PROCESS + ["isolate", "pair", "slow"], (5, 8)), loop(["split"], (4, 8))],
                     SNAPSHOTS, 100, 30, dict(reuse_key=2, reuse_id=2, read=2, timer=2, fan=1, call=1), retention=25),
     "flood3": Plan(3, [lasts(45), loop(PROCESS, (2, 5)), loop(NETWORK, (3, 6)), loop(["split"], (1, 3))], SNAPSHOTS, 1200, 9000),
@@ -101,6 +104,9 @@ SCENARIOS = {
                          loop(["service_down", "pause_handler", "backup"], (2, 5))], MOVING, 60, 30, newer_rate=20, operator=True),
     "opdeploys3": Plan(3, [script("deploy", "deploy", "deploy"), loop(["pair", "mute", "stutter"], (12, 18)), loop(["quick_split"], (6, 12)),
                            loop(["service_down", "pause_handler", "backup"], (3, 6))], {"loops": 1}, 60, 30, newer_rate=20, operator=True),
+    "archive3": Plan(3, [lasts(70), loop(PROCESS, (4, 8)), loop(NETWORK, (4, 8)), loop(["quick_split"], (6, 12))], {"loops": 1}, 120, 60, archive=True),
+    "fivearchive6": Plan(6, [lasts(70), loop(TWO_FAULTS, (6, 10)), at_routers(loop(LIGHT, (6, 10))), loop(["quick_split"], (8, 14))],
+                         {"loops": 1}, 80, 40, archive=True, routers=2, replicas=5),
     "outages3": Plan(3, [script(*["shatter", "pause_two", "kill_two", "pause_all"] * 2, rest=6)], rate=150, typed_rate=60),
     "stepped3": Plan(3, [script("step_clocks", rest=65)]),
     "calm3": Plan(3, [lasts(20)]),

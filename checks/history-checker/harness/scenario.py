@@ -10,7 +10,9 @@ import time
 import traceback
 from pathlib import Path
 
+import bucket
 import check
+import restore
 from cluster import CLASSES, JARS, JAVA, Cluster, until
 from history import History
 from load import ALL_LOGS, CLOCKS, COLD, TIMER_NAMES, Client
@@ -162,7 +164,13 @@ def torment(cluster, nemesis, plan):
 
 def main(name, folder, seed):
     plan = SCENARIOS[name]
-    cluster = Cluster(folder, plan.nodes, plan.settings | {"retention": f"{plan.retention}s"}, plan.bugs, plan.routers, plan.replicas, plan.regions)
+    settings = plan.settings | {"retention": f"{plan.retention}s"} | (bucket.SETTINGS if plan.archive else {})
+    if plan.archive:
+        os.environ.update(bucket.SECRETS)
+        os.environ.pop("AWS_SESSION_TOKEN", None)
+    cluster = Cluster(folder, plan.nodes, settings, plan.bugs, plan.routers, plan.replicas, plan.regions)
+    if plan.archive:
+        bucket.start(cluster.dir / "bucket")
     os.environ["TOKEN"] = cluster.token
     subprocess.Popen([sys.executable, HERE / "service.py", folder, ROUTER, str(BASE_PORT)])
     if not until(lambda: cluster.steady() and cluster.settled(), PATIENCE):
@@ -177,6 +185,8 @@ def main(name, folder, seed):
     clients = [subprocess.Popen([sys.executable, HERE / "load.py", folder, name, seed]),
                subprocess.Popen([JAVA, "-Xmx400m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData",
                                  "-cp", f"{CLASSES}:{JARS}/*", "lab.TypedLoad", folder, urls, str(plan.typed_rate)])]
+    if follower:
+        clients.append(subprocess.Popen([sys.executable, HERE / "watch.py", folder, seed]))
     if plan.newer_rate:
         clients.append(subprocess.Popen([sys.executable, HERE / "newer.py", folder, name, seed]))
         if not until((folder / "newer-ready").exists, 40):
@@ -217,6 +227,8 @@ def main(name, folder, seed):
         raise SystemExit("the follower hung or failed")
     for node in cluster.nodes:
         node.stop()
+    if plan.archive:
+        restore.run(cluster, each)
 
 
 if __name__ == "__main__":
