@@ -1,6 +1,7 @@
 """Checks what watch.py was told. The answers about lists and sagas are also judged as reads, by check.py and sagas.py."""
+from bisect import bisect_left
 from collections import defaultdict
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 from history import answered, began
 from sagas import RANK
@@ -13,7 +14,7 @@ def read_no_sooner_than(attempt, before):
 
 
 def known_places(h):
-    """For each list, register and saga: (a time, a place in its life that it had reached by then)."""
+    """For each list, register and saga: (a time, the furthest place in its life that it was known to have reached), in order."""
     known = defaultdict(list)
     for op in h.of("read"):
         known[op["key"]] += [(a["t1"], a["body"].get("state", a["body"])["n"]) for a in answered(op, 200)]
@@ -23,21 +24,22 @@ def known_places(h):
         known[op["id"], "saga"] += [(a["t1"], RANK[a["body"]["status"]]) for a in answered(op, 200, 202)]
     for op in h.of("watched-write"):
         known[op["key"]].append((op["tries"][-1]["t1"], len(known[op["key"]]) + 1))
-    return known
+    return defaultdict(list, {name: list(accumulate(sorted(pairs), lambda a, b: (b[0], max(a[1], b[1])))) for name, pairs in known.items()})
 
 
 def check_all(h, check, plan):
-    known, writes, delays = known_places(h), defaultdict(list), [0]
+    known, writes, written, delays = known_places(h), defaultdict(list), defaultdict(list), [0]
     for op in h.of("watched-write"):
         check("live: a write that is repeated is taken at last", op["tries"][-1]["status"] == 200, op)
         writes[op["key"]].append(op)
+        written[op["key"], op["value"]].append((len(writes[op["key"]]), began(op)))
 
     def places(op, attempt):
         """Where in its life the thing can have been. A deleted register looks the same each time."""
         if op["watched"] != "register":
             return [RANK[attempt["body"]["status"]] if op["watched"] == "saga" else attempt["body"]["state"]["n"]]
-        values = [0] + [write["value"] for write in writes[op["key"]] if began(write) < attempt["t1"]]
-        return [place for place, value in enumerate(values) if value == attempt["body"]["state"]["value"]]
+        value = attempt["body"]["state"]["value"]
+        return [0] * (value == 0) + [place for place, sent in written[op["key"], value] if sent < attempt["t1"]]
 
     for op in (op for op in h.of("read", "inspect", "watch") if "watched" in op):
         name, answers = (op["id"], "saga") if "id" in op else op["key"], [attempt for attempt in op["tries"] if attempt["status"] == 200]
@@ -47,8 +49,8 @@ def check_all(h, check, plan):
             here = places(op, attempt)
             if not check("a watch shows only what was written", here, name, attempt):
                 break
-            since = read_no_sooner_than(attempt, before)
-            reached = max((place for t, place in known[name] if t < since), default=0)
+            count = bisect_left(known[name], (read_no_sooner_than(attempt, before),))
+            reached = count and known[name][count - 1][1]
             check("a watch misses no change in silence", max(here) >= reached, name, attempt, reached)
             if not before:
                 continue
