@@ -155,7 +155,7 @@ a second. Of its checkouts, 3,000 a second were all for one item. A host died, t
 
 The average host had 6% of its time idle, and a fifth stolen. Its network took more of the core than its node did.
 
-## The commands, and the run that the manual gives
+## The commands, and the run that the manual of 0.5.0 gave
 
 The machines' speeds differed by a factor of two or more, and under load they lost about a tenth of their time to their neighbours.
 
@@ -185,3 +185,5 @@ provider set the limit. The same machines ran as one cluster of 100, and as eigh
 skald verify drive --nodes $FOUR_NODES --run c1 --client c --history h --checkouts-only --even-items \
   --wallet-only 0.98 --flat-out 3000 --seconds 100
 ```
+
+![Checkouts' p50 and p99 for each ten seconds of that run](plots/peak-on-twelve-hosts.svg)

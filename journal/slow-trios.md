@@ -31,6 +31,7 @@ Following is cheap: with routers, resting hosts at a third of the speed were 20%
 That answers the oscillation: nothing can tell that a whole trio has recovered, but a wrong guess now costs a few seconds and no copy, and is made half as often each time.
 
 A rest gives up all of a host's capacity, so it must pay: the host's speed has to be under three quarters of the share of hosts that would still lead. Among six, a trio rests only below 0.375.
+That was not enough: on twelve real hosts, [rests turned an overload into a collapse](where-the-time-goes.md#the-sixth-question). Half of the working nodes must now keep up, too.
 
 Shards are split only when their guests queue in turn. That takes 8 s, since a split can't be undone. The first version halved them once for each 4 s, and was still at halves after 20 s, because each round also waited for its copies. It now goes straight to the size for which the median host has room.
 

@@ -191,7 +191,7 @@ This is 650aada6, with `loops = 2`, 24 shards and four machines for the provider
 
 The last reminder was 19 s late. **The seconds were Skald's own doing.** A host that lost a third of its time was judged slow, and handed all its shards to partners that had no room. It was then 13 to 26% busy,
 while they were at 98% and refused up to 50,000 requests a second. With three shards on two loops, one loop has twice the other's work. Calls also stayed paced for 25 s at a rate that had been learnt during those refusals.
-Both have mends: see [leading under load](leading-under-load.md) and [the pace](one-pace-for-each-node.md).
+A full host now [keeps its shards](slow-hosts.md#full-hosts) beside busy partners. The pace is not mended.
 
 ### 462 hosts
 
@@ -240,4 +240,26 @@ A leg is half a round trip of 8.7 ms, where the bare network needs 2. The rest o
 
 ## The sixth question
 
-Do the two mends take the seconds out of the twelve hosts' tail? Are the default three loops better there than two? Both will run on the same machines.
+Does that mend take the seconds out of the twelve hosts' tail? Are the default three loops better there than two?
+
+### The answer
+
+Both runs had three loops and 36 shards, and each had new machines, so **they don't isolate either change.** We had meant to try two loops as well, and spent that run on what the first one showed.
+Each sent 150 s without prefixes and then 150 s with them, and each half had 2 million reminders.
+
+| build | p99 before the first reminders, ms | with them | the half with prefixes | the last reminder |
+| --- | --- | --- | --- | --- |
+| 924de03e | 291 to 422, after a first period of 1.5 s | 16 s and more, for a minute | Seconds throughout, and 5% of checkouts were refused | 87 s |
+| 0d397bef, which rests no node while most can't keep up | 500 to 692, after two periods of up to 3.9 s | 1.8 s at worst | 432 to 946, and up to 3.8 s with the reminders | 16 s |
+
+**Placement by speed made an overload into a collapse.** In the first run three hosts had under half the speed of the best, and led nothing. The other nine were about 90% busy. When the reminders came, the directory rested two more,
+split their shards and copied the parts. No guest had room, so one host was left to lead ten shards, and later another. The rule had compared speeds, and taken for granted that the work would spread evenly and at no cost.
+The directory now gives no rest, and splits nothing for one, unless half of the working nodes keep up. In the second run it gave one rest and made three splits. The price is that a very slow trio is not relieved during a general overload.
+
+The second run's hosts were slower at the median, 15 against 19 by the sampler's sum. Its audit passed, and 35 of 8.1 million checkouts were refused. Two of the first run's four audits failed one rule, and that was the verifier's fault:
+it recorded the Java client's "outcome unknown" as a status of 500. Every rule on money, stock and events held.
+
+**Twelve such hosts miss their target, and are too few.** The node gets 39% of each machine, since the tunnel takes 23% and neighbours 14%. The loops then have no room for a slow partner or for reminders.
+
+The simulated 48 hosts with a [slow trio](slow-trios.md#figures) now do 177 of 224 checkouts a second after a minute, which is 79%, and moved between 77 and 87% in the last 25 s. They had reached 91%.
+The first 41 s are the same to the digit without the new rule, so an earlier change did that, or chance: it is one seed. We did not trace it.
