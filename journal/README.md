@@ -221,6 +221,7 @@ Read these first. Every other entry follows, by subject.
 | [Growing, measured](growing-measured.md) | An idle node's traffic stays level from 10 to 1,000 simulated nodes. |
 | [The measurements of 0.1.0](measurements-0.1.0.md) | The same machine can differ by a third within the hour, so one run proves little. |
 | [The final checks](final-check.md) | Safety held in both releases, but service was slow to return after some faults. |
+| [The final check of 0.6.0](final-check-0.6.0.md) | No answer was wrong with routers, five copies, watches or restored seconds, but starved cores made work late. |
 | [The loop of an edit, and CI's share](edit-loop.md) | Class files already say who uses whom, and a commit's hash makes fresh checks repeatable. |
 | [Tests that passed by luck](lucky-tests.md) | A test with one seed shows little until it has been run on others. |
 | [Tests that can fail](tests-that-can-fail.md) | Compile only what a planted bug changes, and name a test wherever seeds catch it rarely. |
