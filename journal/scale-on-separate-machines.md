@@ -20,7 +20,7 @@ Each was written down before any machine was borrowed for it.
 ## The first runs were no faster than 0.1.0
 
 The machines were AMD EPYC guests, 2 to 3 ms apart. Under load about a tenth of their time was stolen, and a few lost half. Their traffic goes through tunnels that run on
-their own cores at a high priority: a host that made 2,800 small writes a second used a third of a core in the node, and two thirds outside it. The method is [below](#the-commands-and-the-run-that-the-manual-gives).
+their own cores at a high priority: a host that made 2,800 small writes a second used a third of a core in the node, and two thirds outside it. The method is [below](#the-commands-and-the-run-that-the-manual-of-050-gave).
 These first runs, of bd39e769, kept 500 checkouts under way for each host, and each was made once.
 
 | for each host | checkouts a second | writes a second | 429s a second | shards that paced calls |
