@@ -137,3 +137,6 @@ Over 30,000 fresh seeds ran on main as it changed, from 7,700,000,000, 7,800,000
 Each of the last five but 7101827 was replayed on its own commit with its mend, and passed. That one has the same refusals in its trace.
 
 The audit now allows a second minute, but only if a saved pace has changed in the last half of the first. We did not stop idle shards from saving a falling rate, since the next leader would then inherit a busier hour's.
+A later review narrowed that to the shards whose own pace has changed.
+
+The sweep from 7,700,000,000 ended at 44,000 seeds, and only the two above had failed. The aim was 100,000 on the last build. The machine's other work left no room for that.

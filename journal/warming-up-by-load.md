@@ -53,8 +53,21 @@ A death at 25,000 checkouts a second, and one under 15,000 with a million remind
 | 0.5.0 | 39 to 60 | 150 | 251 | 25,000 |
 | f68d1fff | 48 to 63 | 7,680 | 3,396 | 209,000 |
 
-**This may be a regression, and we did not trace it.** The survivors were 5 to 7 s behind before the dead node was started, so its warming up is not the cause. No node was found slow.
+**This looked like a regression.** The survivors were 5 to 7 s behind before the dead node was started, so its warming up is not the cause. No node was found slow.
 One shard changed hands for congestion 3 s after the death, which 0.5.0 never does, and that is the first thing to take out. But the earlier, saturated run fell behind with no such hand-over. Two nodes have almost no room at this rate, so a few percent more CPU for a checkout would also explain it.
+
+We then ran it beside other work, which had 14 of the machine's other cores. The first two runs below shared two nodes' cores too. The short form kills the node for 13 s and leaves out its return.
+
+| p99 from 5 s after the death, ms | 0.5.0 | 1b0c6bab, before these changes | b56eb653 |
+| --- | --- | --- | --- |
+| The whole workload | | 80 | 157; 7,123 |
+| The short form | 5,423; 297 | 662 | 6,480; 1,208; 5,870 |
+| CPU-µs a checkout in those short runs | 288; 263 | 284 | 313; 283; 305 |
+
+**It is a cliff, and every build falls off it.** In a sampled run of each later build, the survivor that led five of the nine shards had a loop 92 to 99% busy, and queueing, for the whole absence. Five shards on three loops put two on one.
+No call waited for its pace, and no shard changed hands, so both of our guesses about those were wrong. The p99 follows the CPU that a checkout cost in that run, which is mostly the machine's state: under 285 µs it was 1.2 s or less, and above that over 5 s.
+In its bad run, 0.5.0 left the other survivor with six shards. But this release costs 5 to 9% more CPU than 0.5.0, so it reaches the edge sooner, and **that is a regression.** These runs are too few to say whether the last changes added to it.
+The mend is to win that CPU back, or to found with a number of shards that two survivors' loops share evenly. Neither was tried.
 
 Three benchmarks ran side by side on nodes of two cores, while the machine's host kept its cores waiting for 327 s in all. `return` and `nine-oclock` [missed their targets](../docs/performance.md#bad-days) widely, and broke no promise.
 In `copy`, a join took 106 s, and a rebuild ended 73 s after the death. We stopped it during its audit, so it has no waits. `backlog` and `upkeep` were not run.
