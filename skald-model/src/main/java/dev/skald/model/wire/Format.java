@@ -15,6 +15,12 @@ public final class Format {
    */
   public static final int V6 = 6;
 
+  /**
+   * Nothing that 0.6.0 can't read is written until {@code writes(Format.V7)} holds, of a leader's
+   * rows or of a node's agreement.
+   */
+  public static final int V7 = 7;
+
   private Format() {}
 
   /** The oldest version of stored data that this release reads. */
