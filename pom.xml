@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.skald</groupId>
   <artifactId>skald</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Skald</name>
   <description>Sharded durable objects, and sagas that finish or are undone.</description>

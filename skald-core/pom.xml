@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.skald</groupId>
     <artifactId>skald</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>skald-core</artifactId>
   <description>The runtime as state machines, with no threads, sockets, files or clock.</description>

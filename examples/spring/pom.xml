@@ -9,7 +9,7 @@
   </parent>
   <groupId>dev.skald</groupId>
   <artifactId>spring-example</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>A Spring Boot application whose saga writes to a SQL database.</description>
 
   <properties>

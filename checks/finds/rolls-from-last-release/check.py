@@ -1,4 +1,4 @@
-"""A loaded cluster of 0.5.0 has two of its nodes rolled to this build and back, and is then upgraded whole, while its
+"""A loaded cluster of 0.6.0 has two of its nodes rolled to this build and back, and is then upgraded whole, while its
 shards split. It fails if the format changes before the last node does, or if any acknowledged work is lost, repeated, out
 of order or half done. TREES=1 runs indexed trees of sagas in place of the mixed work."""
 
@@ -13,7 +13,7 @@ from restoring import compiled_for
 
 OLD_FORMAT = 5
 main, build, clients = ("Trees", 2, trees.Trees) if os.environ.get("TREES") else ("Works", 1, works.Works)
-old = os.environ.get("OLD") or release("0.5.0")
+old = os.environ.get("OLD") or release("0.6.0")
 old_classes, new_classes = (compiled_for(each, f"../{main}.java", build) for each in (old, CHECKOUT))
 c = Cluster(main, old_classes, options=["--provider", f"http://127.0.0.1:{BASE}"], jvm=QUICK_JVM, checkout=old)
 

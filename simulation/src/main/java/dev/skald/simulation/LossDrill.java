@@ -3,7 +3,6 @@ package dev.skald.simulation;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
-import dev.skald.model.wire.Format;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Desk;
@@ -179,12 +178,7 @@ final class LossDrill {
   private List<JsonNode> endRecovery() {
     orders.values().forEach(client::persist);
     awaitAnswers();
-    // A roll that has not reached its last node can't take the operator's word.
-    boolean rolled =
-        cluster.nodes().stream()
-            .filter(node -> node.up() && !node.removed())
-            .allMatch(node -> node.host().clusterMap().agreement().writes(Format.V6));
-    boolean sameCourse = random.nextBoolean() && rolled;
+    boolean sameCourse = random.nextBoolean();
     for (int hash = 0; hash < Topology.HASHES; ) {
       client.askOk(new Request.ReleaseCalls(hash, sameCourse, sameCourse));
       hash = client.askOk(new Request.EndRecovery(hash, 1, false)).path("end").asInt();

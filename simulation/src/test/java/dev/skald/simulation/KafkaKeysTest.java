@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Format;
 import dev.skald.simulation.check.FinalState;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.Provider;
@@ -17,8 +16,6 @@ import dev.skald.tidewell.Tidewell;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A renamed sink's repeat has a new key, and must find the first call by its record alone. */
 class KafkaKeysTest {
@@ -32,32 +29,15 @@ class KafkaKeysTest {
           null);
   private final Client client = new Client(cluster);
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 300})
-  void aRecordOfFormatFiveIsStillKnown(int otherKeys) {
-    restartOn(Format.V6 - 1);
-    for (int i = 0; i < otherKeys; i++) {
-      client.askOk(Request.invoke("customer", "c", "track", Json.write(Map.of("seq", 1)), "a" + i));
-    }
-    track(1, 'a');
-    restartOn(Format.V6);
-
-    track(2, 'a');
-    track(1, 'b');
-    track(2, 'b');
-
-    assertThat(events()).isEqualTo(otherKeys + 2);
-  }
-
   @Test
   void aRecordIsKnownBehindOtherHandlersCallsUntilItExpires() {
-    restartOn(Format.V6);
+    restart();
     track(1, 'a');
     cluster.time().runFor(RETENTION_MILLIS / 2);
     remind(1, 'b');
     track(1, 'c');
     FinalState.awaitCheckpoints(cluster);
-    restartOn(Format.V6);
+    restart();
     track(1, 'd');
     assertThat(events()).isEqualTo(1);
 
@@ -71,12 +51,10 @@ class KafkaKeysTest {
     assertThat(client.state("customer", "c", Customer.class).remindersFired()).isEqualTo(1);
   }
 
-  private void restartOn(int format) {
-    cluster.nodes().forEach(node -> node.knowFormat(format));
+  private void restart() {
     cluster.nodes().forEach(Node::crash);
     cluster.nodes().forEach(Node::start);
     cluster.time().runFor(15_000);
-    assertThat(cluster.node(0).writesNewestFormat()).isEqualTo(format == Format.newest());
   }
 
   private void track(int offset, char sink) {

@@ -9,7 +9,6 @@ import dev.skald.core.port.Growth;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
-import dev.skald.model.wire.Format;
 import dev.skald.simulation.load.SpreadLoad;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -129,28 +128,13 @@ class RouterRoleTest {
   }
 
   @Test
-  void noRouterIsAddedUntilEveryNodeReadsItsRole() {
+  void aRouterIsAddedOnceAndKeepsItsRole() {
     Cluster cluster = new Cluster(App.named("empty"), layout(3, 0), 1, null);
-    Node old = cluster.node(2);
-    restartOn(Format.V6 - 1, old);
-    cluster.time().runFor(5000);
-
-    Response refused = addRouter(cluster, true);
-    assertThat(refused.status()).isEqualTo(409);
-    assertThat(new String(refused.body(), UTF_8)).contains("finish skald upgrade");
-
-    restartOn(Format.newest(), old);
     cluster.time().runFor(5000);
     assertThat(addRouter(cluster, "\"yes\"").status()).isEqualTo(400);
     assertThat(addRouter(cluster, true).status()).isEqualTo(200);
     assertThat(addRouter(cluster, true).status()).isEqualTo(200);
     assertThat(addRouter(cluster, false).status()).isEqualTo(409);
-  }
-
-  private static void restartOn(int format, Node node) {
-    node.knowFormat(format);
-    node.crash();
-    node.start();
   }
 
   private static Response addRouter(Cluster cluster, Object role) {

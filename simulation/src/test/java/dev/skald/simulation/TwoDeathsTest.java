@@ -7,7 +7,6 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.wire.Bytes;
-import dev.skald.model.wire.Format;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
@@ -167,7 +166,7 @@ class TwoDeathsTest {
   }
 
   @Test
-  void otherNumbersTooFewNodesAndTheLastFormatAreRefused() {
+  void otherNumbersAndTooFewNodesAreRefused() {
     Stage.play(
         layout(4, 3),
         1,
@@ -177,10 +176,6 @@ class TwoDeathsTest {
           assertThat(keep(stage, "5").body()).asString().contains("there are 4");
           assertThat(keep(stage, "3").status()).isEqualTo(200);
         });
-    Stage.playInFormat(
-        Format.oldestWritten(),
-        1,
-        stage -> assertThat(keep(stage, "5").body()).asString().contains("finish skald upgrade"));
     Stage.play(
         layout(5, 5),
         1,

@@ -7,7 +7,6 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Format;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.load.Client;
@@ -132,15 +131,6 @@ class WatchTest {
           assertThat(seen).startsWith("running").hasSizeLessThan(20);
           assertThat(stage.time.micros() - began).isLessThan(30_000_000);
         });
-  }
-
-  @Test
-  void noWatchIsSentToANodeOfTheLastRelease() {
-    Stage.playInFormat(
-        Format.V6 - 1,
-        1,
-        stage ->
-            assertThat(stage.cluster.ask(gateway(stage), watch("", 0)).status()).isEqualTo(429));
   }
 
   private static List<Response> hold(Stage stage, int watchers) {

@@ -13,16 +13,13 @@ import dev.skald.api.Step;
 import dev.skald.api.StepWithResult;
 import dev.skald.api.Turn;
 import dev.skald.api.Work;
-import dev.skald.core.port.Settings;
-import dev.skald.core.request.Request;
-import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
-import dev.skald.testkit.cluster.Cluster;
-import dev.skald.testkit.cluster.Layout;
-import dev.skald.testkit.cluster.Node;
+import dev.skald.model.value.Stored;
+import dev.skald.model.value.UnreadableException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
@@ -187,30 +184,12 @@ class AddedResultTest {
   }
 
   @Test
-  void anUndoStallsIfFormat5StoredItsActionsOutcome() {
-    Cluster cluster =
-        new Cluster(build(false, false), new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
-    Node node = cluster.node(0);
-    node.crash();
-    node.knowFormat(5);
-    node.start();
-    cluster.time().runUntil(cluster::healthy, 60_000);
-    Address sale = new Address("buy", "b");
-    cluster.ask(node, new Request.Start(sale, Json.write("ann"), 0, "", ""));
-    cluster.time().runFor(5000);
-    node.crash();
-    node.install(build(false, true));
-    node.start();
-    cluster.time().runUntil(cluster::healthy, 60_000);
-    cluster.ask(node, new Request.Cancel(sale, "", true));
-    cluster.time().runFor(30_000);
-    String status =
-        Json.tree(cluster.ask(node, Request.inspect("buy", "b")).body()).path("status").asString();
+  void aNullThatFormat5KeptIsNoResult() {
+    ActionModel charge = new Catalog(build(false, true)).service("bank").action("charge");
 
-    assertThat(status).isEqualTo("compensating");
-    assertThat(cluster.ask(node, new Request.ListStalled(0, "", 10)).body())
-        .asString()
-        .contains("Optional");
+    assertThatThrownBy(() -> charge.readKept(Stored.ofNull()))
+        .isInstanceOf(UnreadableException.class)
+        .hasMessageContaining("Optional");
   }
 
   record Lookup() {

@@ -203,17 +203,8 @@ class HeldTurnsTest {
   }
 
   @Test
-  void whileTheClusterWritesAFormatThatParksNoUndo() {
-    cluster = start(null, Format.V6 - 1);
-    work(ROUNDS);
-
-    assertThat(cluster.nodes()).noneMatch(Node::writesNewestFormat);
-    assertSettles(true);
-  }
-
-  @Test
-  void throughAnUpgradeFromThatFormat() {
-    cluster = start(null, Format.V6 - 1);
+  void throughAnUpgradeFromTheLastFormat() {
+    cluster = start(null, Format.oldestWritten());
     for (Node node : cluster.nodes()) {
       work(ROUNDS / 3);
       restart(node, Format.newest());

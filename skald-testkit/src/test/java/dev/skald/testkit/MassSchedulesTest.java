@@ -11,7 +11,6 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Format;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
@@ -117,20 +116,14 @@ class MassSchedulesTest {
     assertThat(scans() - before).isLessThan(BELLS / 10);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNewLeaderKnowsWhatTheLastPutOff(boolean inFormatFive) {
-    if (inFormatFive) {
-      cluster.nodes().forEach(node -> node.knowFormat(Format.V6 - 1));
-      restart();
-    }
+  @Test
+  void aNewLeaderKnowsWhatTheLastPutOff() {
     long due = in(90_000);
     tolls(Request.Pause.Verb.PAUSE);
     call("wind", new Bell.Wind("toll", in(1000)));
     call("wind", new Bell.Wind("ring", due));
     runTo(due - 30_000);
-    assertThat(cluster.node(0).writesNewestFormat()).isEqualTo(!inFormatFive);
-    cluster.nodes().forEach(node -> node.knowFormat(Format.V6));
+
     restart();
     runTo(due - 1500);
     restart();

@@ -10,7 +10,6 @@ import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Format;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
@@ -19,9 +18,7 @@ import dev.skald.testkit.cluster.Pace;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,9 +43,6 @@ class SuspendedStartTest {
 
   private static final Request START = Request.start("order", "o", Json.write(1), 0);
 
-  /** In format 5 a shard keeps no gaps, which would make up for an entry that is not withdrawn. */
-  private static final String NO_GAPS = "noGaps";
-
   private static final long HOUR = 3_600_000;
   private static final Duration RETENTION = Duration.ofMinutes(30);
 
@@ -63,14 +57,7 @@ class SuspendedStartTest {
   private Node third;
 
   @BeforeEach
-  void begin(TestInfo test) {
-    if (test.getTags().contains(NO_GAPS)) {
-      for (Node node : cluster.nodes()) {
-        node.knowFormat(Format.V6 - 1);
-        node.crash();
-        node.start();
-      }
-    }
+  void begin() {
     cluster.time().runUntil(cluster::healthy, 60_000);
     cluster.time().runFor(5000);
     leader = cluster.node(cluster.leaders().get(0).leader());
@@ -79,7 +66,6 @@ class SuspendedStartTest {
   }
 
   /** A leader that is deaf for long steps down before it has learnt anything. */
-  @Tag(NO_GAPS)
   @ParameterizedTest
   @CsvSource({"5000, 20", "5000, 3000", "0, 20", "0, 3000"})
   void aSagaThatStartsBeforeAnyPeerIsHeardHasItsWholeTime(long peerDeadMillis, long deafMillis) {
@@ -91,7 +77,6 @@ class SuspendedStartTest {
     assertThatASagaHasItsWholeTime(loss, deafMillis);
   }
 
-  @Tag(NO_GAPS)
   @ParameterizedTest
   @ValueSource(longs = {20, 3000})
   void evenIfAFollowerGetsItsEntry(long deafMillis) {

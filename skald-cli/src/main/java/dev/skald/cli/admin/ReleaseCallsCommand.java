@@ -5,9 +5,6 @@ import dev.skald.cli.remote.Screen;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.core.cluster.Topology;
-import dev.skald.model.wire.Format;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -21,7 +18,6 @@ import tools.jackson.databind.node.JsonNodeFactory;
           + " in skald stalled, unless you give --same-course."
     })
 public final class ReleaseCallsCommand extends ClusterCommand {
-  private static final int AGREEMENT_SECONDS = 15;
 
   @CommandLine.Option(
       names = "--same-course",
@@ -44,15 +40,6 @@ public final class ReleaseCallsCommand extends ClusterCommand {
   protected JsonNode ask(Transport cluster) {
     if (despiteChanges && !sameCourse) {
       throw new IllegalArgumentException("--despite-changes goes with --same-course");
-    }
-    if (!awaitFormat(cluster)) {
-      if (sameCourse) {
-        throw new Refused(
-            "Nothing was released, since --same-course needs every node to have run this release."
-                + " Finish skald upgrade. A lost node counts until you start it on this release,"
-                + " with an empty disk, or remove it.");
-      }
-      err().line("Nodes of 0.5.0 may remain. They send calls in doubt under their old keys.");
     }
     int released = 0;
     Recovery recovery = Recovery.NONE;
@@ -82,18 +69,6 @@ public final class ReleaseCallsCommand extends ClusterCommand {
             .query("same-course", withWord ? "true" : "")
             .query("despite-changes", withWord && despiteChanges ? "true" : "");
     return cluster.send(call).join();
-  }
-
-  /** A node of 0.5.0 would ignore the flag. A restored cluster agrees once its nodes have met. */
-  private static boolean awaitFormat(Transport cluster) {
-    for (int second = 0; second < AGREEMENT_SECONDS; second++) {
-      JsonNode builds = cluster.send(HttpCall.of("GET", "v1", "admin", "builds")).join();
-      if (builds.path("format").asInt() >= Format.V6) {
-        return true;
-      }
-      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-    }
-    return false;
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.skald.cli.local;
 
 import dev.skald.cli.option.PlainHttp;
 import dev.skald.core.directory.Overview;
-import dev.skald.model.wire.Format;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.Endpoint;
 import dev.skald.node.setup.ClusterSetup;
@@ -76,11 +75,6 @@ public final class AddNodeCommand extends FolderCommand {
         throw new ConfigException("Give --host if, and only if, the cluster was made with --hosts");
       }
       directory.requireSupportedFormat();
-      // A directory of 0.5.0 would ignore the role, and give the node replicas.
-      if (router && directory.builds().format() < Format.V6) {
-        throw new ConfigException(
-            "A router needs every node to run 0.6.0 or later; finish skald upgrade first");
-      }
       if (!router && !noRouters) {
         requireRouters(directory.list().nodes());
       }

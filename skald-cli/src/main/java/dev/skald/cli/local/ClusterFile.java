@@ -57,7 +57,7 @@ public record ClusterFile(
     Path log(Path dir);
   }
 
-  /** {@code router} is written only if it is true, so that 0.5.0 can still read the file. */
+  /** {@code router} is written only if it is true, as most nodes are hosts. */
   public record Node(
       String name,
       URI http,

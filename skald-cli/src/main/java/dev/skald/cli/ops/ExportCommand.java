@@ -50,9 +50,6 @@ final class ExportCommand extends RemoteCommand {
     try {
       do {
         JsonNode page = cluster.send(objects.page(cursor, Paging.LARGEST_PAGE)).join();
-        if (!page.path("unavailable").isEmpty()) { // A node of 0.5.0 passes over a shard unasked.
-          return fail(FAILED, 503, "these shards did not answer: " + page.path("unavailable"));
-        }
         if (!print(cluster, page.path("objects"))) {
           return fail(FAILED, 500, "the output could not be written");
         }

@@ -11,7 +11,6 @@ import dev.skald.cli.local.Probe;
 import dev.skald.cli.local.Trial;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.deploy.UpgradeCheck;
-import dev.skald.model.wire.Format;
 import dev.skald.node.MissingDeclarations;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
@@ -149,7 +148,7 @@ public final class UpgradeCommand extends RollingCommand {
     try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
       Preflight preflight = new Preflight(directory);
       directory.requireSupportedFormat();
-      check(preflight, after, directory.builds().format());
+      check(preflight, after);
       boolean everywhere;
       try {
         everywhere = replaceAll(local, after, progress);
@@ -206,7 +205,7 @@ public final class UpgradeCommand extends RollingCommand {
     omissions.required().forEach(this::warn);
   }
 
-  private void check(Preflight preflight, ClusterFile after, int format)
+  private void check(Preflight preflight, ClusterFile after)
       throws IOException, InterruptedException {
     Preflight.Description build;
     try {
@@ -219,16 +218,6 @@ public final class UpgradeCommand extends RollingCommand {
       return;
     }
     requireDeclared(build.omissions());
-    List<String> unnamed = build.omissions().withoutAccount();
-    if (format < Format.V6 && !unnamed.isEmpty()) {
-      warn(
-          "From this release on, a call in doubt stalls if any header or credential differs in its repeat, unless its service has withAccount(name). These have none: "
-              + String.join(", ", unnamed));
-    }
-    if (format < Format.V6) {
-      warn(
-          "From this release on, journals and object types' feeds need the scope journal:TYPE or an admin token. Other readers, such as a Kafka source, get 403 from each upgraded node: see the changelog");
-    }
     UpgradeCheck check = new UpgradeCheck(preflight, build.manifest());
     try {
       if (force) {

@@ -29,7 +29,7 @@ class ClusterFileTest {
 
     ClusterFile.Node moved = ClusterFile.read(Files.move(from, to)).nodes().getFirst();
 
-    assertThat(ClusterFile.in(to)).as("for 0.5.0 to read").content().doesNotContain("\"router\"");
+    assertThat(ClusterFile.in(to)).content().doesNotContain("\"router\"");
     assertThat(moved.dataDir()).isEqualTo(outside);
     assertThat(moved.config()).isEqualTo(to + "/n1/node.toml");
     assertThat(moved.command())

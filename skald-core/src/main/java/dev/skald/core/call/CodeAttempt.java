@@ -6,7 +6,6 @@ import dev.skald.api.Action;
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
-import dev.skald.core.call.outgoing.BlockingWork;
 import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
@@ -21,7 +20,6 @@ import dev.skald.core.usercode.SlowCode;
 import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
-import dev.skald.model.wire.Format;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -188,11 +186,8 @@ final class CodeAttempt extends InFlightCall {
           attempt.leave();
           return work.call();
         };
-    return onceSaved(progress -> progress.blocking(blockingWork()), () -> beginBlocking(leaving));
-  }
-
-  private BlockingWork blockingWork() {
-    return home().context().rows.writes(Format.V6) ? repeats().blockingWork() : BlockingWork.ONE;
+    return onceSaved(
+        progress -> progress.blocking(repeats().blockingWork()), () -> beginBlocking(leaving));
   }
 
   private <T> CompletionStage<T> onceSaved(

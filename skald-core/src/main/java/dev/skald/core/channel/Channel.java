@@ -7,7 +7,6 @@ import dev.skald.core.routing.Leaders;
 import dev.skald.core.scheduler.Congestion;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.WorkInvariant;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayDeque;
@@ -193,9 +192,7 @@ final class Channel {
   }
 
   private boolean mayBePatient() {
-    return !circular
-        && backlog.bytes <= PiggybackWaits.MOST_BYTES
-        && context.rows.writes(Format.V6);
+    return !circular && backlog.bytes <= PiggybackWaits.MOST_BYTES;
   }
 
   private void needReceiptBefore(long number) {

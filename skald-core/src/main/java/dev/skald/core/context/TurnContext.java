@@ -11,7 +11,6 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.ServiceModel;
 import dev.skald.model.deploy.Agreement;
-import dev.skald.model.wire.Format;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,11 +73,11 @@ public sealed class TurnContext extends BatchContext permits Context {
     }
   }
 
-  /** The key of a call to that action if it only reads, and the cluster can store that. */
+  /** The key of a call to that action if it only reads. */
   public @Nullable CallKey keyIfRead(String service, String action) {
     ServiceModel model = catalog.service(service);
     ActionModel called = model == null ? null : model.action(action);
-    return called != null && called.onlyReads() && rows.writes(Format.V6)
+    return called != null && called.onlyReads()
         ? names.ofUnnamedCall().with(CallKey.Status.ONLY_READS)
         : null;
   }

@@ -273,7 +273,7 @@ public final class Builds {
     LongSummaryStatistics retentions = retentions(nodes);
     long retention = retentions.getMax();
     KeptKeys keys = agreement.keys();
-    if (agreement.format() < Format.V6 || keys.until() == KeptKeys.UNKNOWN) {
+    if (keys.until() == KeptKeys.UNKNOWN) {
       keys = keys.endedAt(context.time.latest()); // Later, no wrong clock may move that time.
     }
     keys = keys.under(retentions.getMin(), context.now());

@@ -13,7 +13,6 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.BitSet;
 import java.util.Collections;
@@ -216,12 +215,7 @@ public final class Directory {
     if (request.verb().equals("split") && !metadata.nodes().isEmpty()) {
       split(request.subject());
     } else {
-      new Membership(
-              metadata,
-              census,
-              context.env.topology(),
-              context.env.clusterMap().agreement(),
-              redundancy)
+      new Membership(metadata, census, context.env.topology(), redundancy)
           .change(request.verb(), request.subject(), request.body());
     }
     ClusterState state = state();
@@ -315,7 +309,7 @@ public final class Directory {
       builds.update(mayLead(state));
       if (!metadata.nodes().isEmpty() && listsEveryHolder()) {
         plan(state);
-        if (census.ready() && context.rows.writes(Format.V6)) {
+        if (census.ready()) {
           speeds
               .review(
                   state, rebalancer.pendingMoves().copysets(), orders.values(), now, context::now)

@@ -10,7 +10,6 @@ import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Bytes;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.HashMap;
 import java.util.List;
@@ -190,7 +189,7 @@ public final class Heartbeater {
             leaderships.values().stream().map(led -> GroupReport.of(led, now)).toList(),
             env.settings().retention().toMillis(),
             env.vitals().own(now),
-            env.clusterMap().agreement().writes(Format.V6) ? owner.pace() : null);
+            owner.pace());
     loop.send(node, heartbeat.toFrame());
   }
 

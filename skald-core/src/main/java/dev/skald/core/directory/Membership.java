@@ -8,10 +8,8 @@ import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
-import dev.skald.model.deploy.Agreement;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Format;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,17 +32,13 @@ final class Membership {
   private final MetadataStore metadata;
   private final Census census;
   private final Topology topology;
-  private final Agreement agreement;
+
   private final Redundancy redundancy;
 
-  Membership(
-      MetadataStore metadata,
-      Census census,
-      Topology topology,
-      Agreement agreement,
-      Redundancy redundancy) {
+  Membership(MetadataStore metadata, Census census, Topology topology, Redundancy redundancy) {
+
     this.redundancy = redundancy;
-    this.agreement = agreement;
+
     this.census = census;
     this.topology = topology;
     this.metadata = metadata;
@@ -155,13 +149,7 @@ final class Membership {
     if (!value.isMissingNode() && !value.isBoolean()) {
       throw new Failure(ResultCode.INVALID, "\"router\" must be true or false");
     }
-    boolean router = value.asBoolean(false);
-    if (router && !agreement.writes(Format.V6)) {
-      throw new Failure(
-          ResultCode.CONFLICT,
-          "a router needs every node to run 0.6.0 or later; finish skald upgrade first");
-    }
-    return router;
+    return value.asBoolean(false);
   }
 
   private static String field(JsonNode json, String name, Pattern form, String description)

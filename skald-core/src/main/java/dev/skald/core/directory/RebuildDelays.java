@@ -4,7 +4,6 @@ import dev.skald.core.context.BatchContext;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.Comparator;
@@ -53,9 +52,7 @@ final class RebuildDelays {
         census.reprieve(node, census.rebuildAfter() - Math.max(0, census.silence(node) - length));
       }
     }
-    if (context.rows.writes(Format.V6)) {
-      state.nodes().forEach(node -> store(node.id()));
-    }
+    state.nodes().forEach(node -> store(node.id()));
     return census.setOutage(outage);
   }
 

@@ -8,7 +8,6 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Output;
 import java.util.List;
 
@@ -52,7 +51,7 @@ final class Redundancy {
     if (wanted == copies) {
       return;
     }
-    requireFormat("five copies need");
+
     long takers =
         metadata.nodes().stream()
             .filter(node -> node.takesReplicas() && !census.dead(node.id()))
@@ -74,22 +73,12 @@ final class Redundancy {
     if (objection != null) {
       throw new Failure(ResultCode.INVALID, objection);
     }
-    if (!zones.isEmpty()) {
-      requireFormat("a home needs");
-    }
+
     for (NodeSpec node : nodes) {
       int home = zones.indexOf(node.zone()) + 1;
       if (home != node.home()) {
         metadata.put(node.atHome(home));
       }
-    }
-  }
-
-  private void requireFormat(String what) throws Failure {
-    if (!context.rows.writes(Format.V6)) {
-      throw new Failure(
-          ResultCode.CONFLICT,
-          what + " every node to run 0.6.0 or later; finish skald upgrade first");
     }
   }
 }

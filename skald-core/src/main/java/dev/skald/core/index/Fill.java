@@ -10,7 +10,6 @@ import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.IndexModel;
-import dev.skald.model.wire.Format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,13 +45,10 @@ final class Fill {
   private final KeyPage.Source sagas;
   private final Function<Address, List<IndexModel>> refresh;
 
-  /** This build's indexes, less those that wait for format 6. */
-  private List<Long> declared;
+  /** The ids of this build's indexes. */
+  private final List<Long> declared;
 
   private FillState state;
-
-  /** Whether the row lacks the seals, which format 5 has no place for. */
-  private boolean sealsUnsaved;
 
   /** The owner that holds up each index. While there is one, the stored cursor stays behind it. */
   private final Map<Long, Address> heldUp = new TreeMap<>();
@@ -79,7 +75,7 @@ final class Fill {
     this.entries = entries;
     this.sagas = sagas;
     this.refresh = refresh;
-    declared = List.copyOf(usable().keySet());
+    declared = List.copyOf(seals().keySet());
     state = requireNonNullElse(context.rows.get(KEY, FillState::read), FillState.UNUSED);
     cursor = state.cursor();
     postings.fill = state;
@@ -90,23 +86,18 @@ final class Fill {
     }
   }
 
-  /** The seals of the indexes that the shard's format can hold, by their ids. */
-  private SortedMap<Long, Long> usable() {
+  /** The seals of this build's indexes, by their ids. */
+  private SortedMap<Long, Long> seals() {
     SortedMap<Long, Long> seals = new TreeMap<>();
     for (IndexModel index : context.catalog.indexes()) {
-      if (index.isPlain() || context.rows.writes(Format.V6)) {
-        seals.put(index.id(), index.seal());
-      }
+      seals.put(index.id(), index.seal());
     }
     return seals;
   }
 
   void tick() {
-    if ((!declared.isEmpty() && state.history() != history())
-        || (declared.size() < context.catalog.indexes().size() && context.rows.writes(Format.V6))) {
+    if (!declared.isEmpty() && state.history() != history()) {
       begin();
-    } else if (sealsUnsaved && context.rows.writes(Format.V6)) {
-      save(state);
     }
   }
 
@@ -116,9 +107,8 @@ final class Fill {
 
   private void begin() {
     heldUp.clear();
-    SortedMap<Long, Long> seals = usable();
-    declared = List.copyOf(seals.keySet());
-    save(state.begin(history(), context.catalog.indexStamp(), seals, FIRST));
+
+    save(state.begin(history(), context.catalog.indexStamp(), seals(), FIRST));
     cursor = state.cursor();
   }
 
@@ -261,8 +251,7 @@ final class Fill {
     if (next.kept().isEmpty() && next.cursor() == null) {
       context.rows.delete(KEY);
     } else {
-      sealsUnsaved = !context.rows.writes(Format.V6);
-      context.rows.put(KEY, sealsUnsaved ? next.withSeals(List.of()) : next);
+      context.rows.put(KEY, next);
     }
   }
 }

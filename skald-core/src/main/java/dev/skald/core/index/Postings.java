@@ -20,7 +20,6 @@ import dev.skald.model.catalog.Term;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Field;
 import dev.skald.model.wire.Fields;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
@@ -104,14 +103,8 @@ public final class Postings {
   }
 
   /** The owner has just these terms, from this batch until it expires. */
-  public void set(Address owner, List<Term> all, long expiresAt) {
-    List<Term> terms = storable(all);
+  public void set(Address owner, List<Term> terms, long expiresAt) {
     replace(owner, terms.isEmpty() ? Posted.NONE : new Posted(terms, dueTime(expiresAt), 0));
-  }
-
-  /** An index that format 5 can't hold is filled once the shard has left that. */
-  private List<Term> storable(List<Term> terms) {
-    return context.rows.writes(Format.V6) ? terms : terms.stream().filter(Term::isPlain).toList();
   }
 
   /** The same for an owner that this build has not just written. */
@@ -153,7 +146,7 @@ public final class Postings {
   /** The owner can't be read. It has only those terms, and is stalled, until it can. */
   void fail(Address owner, List<Term> kept, Failure cause) {
     int failures = of(owner).failures() + 1;
-    replace(owner, new Posted(storable(kept), context.time.retryTime(failures), failures));
+    replace(owner, new Posted(kept, context.time.retryTime(failures), failures));
     context.stalledWork.report(
         owner, StalledWork.Kind.INDEX, "", cause.reason(), failures, Bytes.EMPTY);
   }

@@ -77,7 +77,7 @@ final class Cutter {
     if (scheduled != null && context.now() >= scheduled.cut()) {
       cuts.reach(scheduled.cut());
     }
-    if (context.env.archive().isOpen() && context.rows.writes(Format.V6)) {
+    if (context.env.archive().isOpen()) {
       cutEachSecond();
     }
     return cuts.latest() == cuts.latestSealed();

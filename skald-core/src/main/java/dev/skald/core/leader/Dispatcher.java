@@ -163,9 +163,6 @@ final class Dispatcher {
       case Request.Signal signal -> answer.accept(signal(signal));
       case Request.OpenEvent open -> answer.accept(events.open(open));
       case Request.SettleOffer settle -> answer.accept(events.settle(settle));
-      case Request.RecallEvent unused ->
-          throw new Failure(
-              ResultCode.CONFLICT, "the event is dated before the upgrade from 0.4.0");
       case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Purge purge -> answer.accept(sagas.purge(purge));
       case Request.Cluster command -> {

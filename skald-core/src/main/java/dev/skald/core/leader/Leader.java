@@ -25,7 +25,6 @@ import dev.skald.core.scheduler.Task;
 import dev.skald.core.scheduler.WorkClass;
 import dev.skald.core.state.UnreadableRowException;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -405,8 +404,7 @@ public final class Leader {
    */
   public @Nullable BooleanSupplier takeTimeCheck(boolean endsGroup) {
     BooleanSupplier turns = context.time.takeCheck();
-    BooleanSupplier waits =
-        hasChanges() ? context.time.checkOfWaits(context.rows.writes(Format.V6), endsGroup) : null;
+    BooleanSupplier waits = hasChanges() ? context.time.checkOfWaits(endsGroup) : null;
     if (turns == null || waits == null) {
       return turns == null ? waits : turns;
     }

@@ -8,7 +8,6 @@ import dev.skald.core.state.KeyPage;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import dev.skald.model.wire.RecordKey;
@@ -58,9 +57,7 @@ final class RecordLinks {
 
   /** Notes a key whose answer has just been stored. */
   void add(Address object, RecordKey call, long expiresAt) {
-    if (!context.rows.writes(Format.V6)) {
-      return;
-    }
+
     Key head = Key.of(linkKey(object, call.record()));
     Link last = context.rows.get(head, Link::read);
     if (last != null) {
@@ -109,7 +106,7 @@ final class RecordLinks {
 
   /** Whether the shard has no record's answer that lacks a link. From format 6, it gets no more. */
   private boolean allLinked() {
-    if (!allLinked && context.rows.writes(Format.V6) && context.loop.millis() >= nextLook) {
+    if (!allLinked && context.loop.millis() >= nextLook) {
       nextLook = context.loop.millis() + LOOK_MILLIS;
       Key table = Key.of(Table.CLIENT_KEY.key());
       KeyPage page = context.rows.page(table, table.endOfPrefix(), MOST_OTHER_ROWS);

@@ -9,7 +9,6 @@ import dev.skald.core.state.Key;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.wire.Bytes;
-import dev.skald.model.wire.Format;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -73,7 +72,7 @@ final class ScheduleOrder {
     }
     List<Key> others = schedules.beside(due.timer(), MOST_READ);
     // An interval that is catching up would otherwise search again for each occurrence.
-    object.hasOneSchedule = others.isEmpty() && context.rows.writes(Format.V6);
+    object.hasOneSchedule = others.isEmpty();
     return firstAmong(due, others);
   }
 

@@ -21,7 +21,6 @@ import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Output;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -237,8 +236,8 @@ final class Steps {
       }
       reply(undo, Envelope.StepReply.Kind.UNDONE, Bytes.EMPTY);
     } catch (Refusal | Failure no) {
-      boolean mayPark = context.rows.writes(Format.V6);
-      if (mayPark && no instanceof Failure failure && slow.mustJoin(undo.to(), failure)) {
+
+      if (no instanceof Failure failure && slow.mustJoin(undo.to(), failure)) {
         return false;
       }
       reply(undo, Envelope.StepReply.Kind.UNDO_FAILED, Failure.reasonOf(no));

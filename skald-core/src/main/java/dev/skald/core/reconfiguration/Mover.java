@@ -5,7 +5,6 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Context;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.Placement;
-import dev.skald.model.wire.Format;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +62,7 @@ public final class Mover {
     return members == group.nodes().size()
         || (group.nodes().size() > 1
             && members >= Topology.FEWEST_COPIES
-            && members <= Topology.MOST_COPIES
-            && context.rows.writes(Format.V6));
+            && members <= Topology.MOST_COPIES);
   }
 
   /** Whether the group's last batch has been filled, so that no more turns may run. */

@@ -9,7 +9,6 @@ import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Placement;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.UpperHalf;
-import dev.skald.model.wire.Format;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -110,10 +109,8 @@ public final class Splitter {
     boolean again = lost.includeSplit();
     ShardSpec lower = again ? lost.lowerHalf() : whole.lowerHalf();
     ShardSpec upper = again ? lost.upperHalf() : whole.upperHalf();
-    if (context.rows.writes(Format.V6)) {
-      lower = lower.after(context.cuts.latestCommitted());
-      upper = upper.after(context.cuts.latestCommitted());
-    }
+    lower = lower.after(context.cuts.latestCommitted());
+    upper = upper.after(context.cuts.latestCommitted());
     Placement.put(rows, lower);
     rows.put(UpperHalf.KEY, new UpperHalf(upper, state.position().term()));
     return new SplitEntry(lower, upper, rows.seal(state.time())).toPayload();

@@ -237,7 +237,6 @@ public final class FramePaths {
           detector.ponged(origin, (int) number - 1);
         }
       }
-      case LEASE_REQUEST, LEASE, BYPASS -> {}
     }
   }
 

@@ -8,11 +8,7 @@ enum Probe {
   /** It names the relay that it is sent by, plus one. */
   PING,
   /** The answer, which names the same. */
-  PONG,
-  // Nodes of 0.5.0 send these for their grid of relays. With no answer, they send direct.
-  LEASE_REQUEST,
-  LEASE,
-  BYPASS;
+  PONG;
 
   private static final Probe[] ALL = values();
 

@@ -29,7 +29,7 @@ import java.util.zip.CRC32C;
 
 /** Messages as bytes. {@code Frames.VERSION} covers this format. */
 final class MessageCodec {
-  /** Sent by position. 0.5.0 takes any but the first for {@code MUCH}. */
+  /** Sent by position. */
   private static final List<Lag> LAGS = List.of(Lag.SOME, Lag.MUCH, Lag.MUCH_BESIDE_BUSY);
 
   /** The most entries in an {@link AppendEntries}. */

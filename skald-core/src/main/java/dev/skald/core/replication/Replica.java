@@ -38,11 +38,6 @@ public interface Replica {
     /** Throws MalformedException if a peer's entry could not be applied, before it is logged. */
     default void check(byte[] payload) {}
 
-    /** Whether every peer runs a release that can take the tail of a log that must be cleared. */
-    default boolean peersTakeTails() {
-      return true;
-    }
-
     /**
      * Whether the frame that is being received shows that {@code peer} had lately heard from this
      * replica. If not, it may be a leader that has been suspended, and dates entries in the past.

@@ -180,11 +180,6 @@ final class ReplicaContext {
     return owner.mayStartEmpty();
   }
 
-  /** See {@link Replica.Owner#peersTakeTails}. */
-  boolean peersTakeTails() {
-    return owner.peersTakeTails();
-  }
-
   /** See {@link Replica.Owner#knowsTheTime}. */
   boolean knowsTheTime(int peer) {
     return owner.knowsTheTime(peer);

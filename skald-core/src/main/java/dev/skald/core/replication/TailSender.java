@@ -36,8 +36,7 @@ final class TailSender {
 
   /** Whether the log must still be kept, because a peer may yet take what none of them has. */
   boolean pending() {
-    return context.peersTakeTails()
-        && guard.bar().compareTo(tail.end()) < 0
+    return guard.bar().compareTo(tail.end()) < 0
         && !refusers.containsAll(guard.inquiry.believedPeers());
   }
 

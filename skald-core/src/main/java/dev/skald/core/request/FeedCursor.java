@@ -4,7 +4,6 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.model.wire.Field;
 import dev.skald.model.wire.Fields;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -40,15 +39,6 @@ public record FeedCursor(
   /** At that time in epoch milliseconds, or with 0, at the present. */
   public static FeedCursor at(int from, int to, long since) {
     return new FeedCursor(from, to, NOW, 0, 0, 0, 0, since);
-  }
-
-  /** The format that a shard must write in order to take that cursor. */
-  static int formatOf(String text) {
-    try {
-      return decode(text).since > 0 ? Format.V6 : Format.oldestWritten();
-    } catch (MalformedException notOurs) {
-      return Format.oldestWritten(); // The shard will say so.
-    }
   }
 
   /** Throws MalformedException unless {@link #encode} could have given this. */

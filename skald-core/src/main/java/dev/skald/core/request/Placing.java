@@ -83,7 +83,6 @@ public final class Placing {
               r.planVersion(),
               r.offer(),
               r.fallback());
-      case Request.RecallEvent r -> new Request.RecallEvent(to, r.eventId(), r.others());
       case Request.Cancel r -> new Request.Cancel(to, r.caller(), r.operator());
       case Request.Purge r -> new Request.Purge(to, r.caller());
       case Request.CancelAt r -> new Request.CancelAt(to, r.caller(), r.step());

@@ -337,10 +337,6 @@ public sealed interface Request {
    */
   record Watch(Address address, boolean saga, String after, int waitMillis, String caller)
       implements Addressed {
-    @Override
-    public int format() {
-      return Format.V6;
-    }
 
     @Override
     public boolean writes() {
@@ -457,10 +453,6 @@ public sealed interface Request {
     @Override
     public void check() {}
   }
-
-  /** A node of 0.5.0 asks this about an event from before the ledger. It is always refused. */
-  record RecallEvent(Address address, String eventId, List<String> others)
-      implements Addressed, OfEvent {}
 
   /** Removes an ended saga's input and results, and answers as {@link Inspect} does. */
   record Purge(Address address, String caller) implements Addressed {}
@@ -604,12 +596,7 @@ public sealed interface Request {
   record Cut(int hash, long number) implements OfCut {}
 
   /** Has the shard keep that cut, once its time has come, for the backup with that number. */
-  record Arm(int hash, long number, long cut) implements OfCut {
-    @Override
-    public int format() {
-      return Format.V6;
-    }
-  }
+  record Arm(int hash, long number, long cut) implements OfCut {}
 
   /**
    * For format 5. With 0, has the shard stand still after its next cut. With that cut's number,
@@ -626,11 +613,6 @@ public sealed interface Request {
   record ReleaseCalls(int hash, boolean sameCourse, boolean despiteChanges) implements Request {
     public ReleaseCalls(int hash, boolean sameCourse) {
       this(hash, sameCourse, false);
-    }
-
-    @Override
-    public int format() {
-      return sameCourse ? Format.V6 : Format.oldestWritten();
     }
 
     @Override
@@ -664,15 +646,6 @@ public sealed interface Request {
       ShardListing.super.check();
       checkName(search.type());
       search.check();
-    }
-
-    @Override
-    public int format() {
-      return switch (search) {
-        case Search.Changes changes -> FeedCursor.formatOf(cursor);
-        case Search.Total total -> Format.V6;
-        default -> Format.oldestWritten();
-      };
     }
 
     /** A scan is not urgent, so it waits and is refused with clients' calls. */

@@ -2,6 +2,7 @@ package dev.skald.core.request;
 
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public final class RequestCodec {
     STORED_SIGNAL,
     OPEN_EVENT,
     SETTLE_OFFER,
-    RECALL_EVENT,
+    RETIRED,
     KEYED_START,
     SAME_COURSE,
     ARM,
@@ -87,8 +88,6 @@ public final class RequestCodec {
       }
       case Request.SettleOffer r ->
           r.offer().writeTo(out.u8(Tag.SETTLE_OFFER.ordinal()).i32(r.hash())).bool(r.taken());
-      case Request.RecallEvent r ->
-          strings(r.others(), begin(Tag.RECALL_EVENT, r, out).string(r.eventId()));
       case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller()).bool(r.operator());
       case Request.Dismiss r -> begin(Tag.DISMISS, r, out).string(r.id());
       case Request.Purge r -> begin(Tag.PURGE, r, out).string(r.caller());
@@ -162,8 +161,7 @@ public final class RequestCodec {
           new Request.OpenEvent(
               in.string(), in.string(), in.list(Input::string), Itinerary.read(in), in.varint());
       case SETTLE_OFFER -> new Request.SettleOffer(in.i32(), Offer.read(in), in.bool());
-      case RECALL_EVENT ->
-          new Request.RecallEvent(Address.read(in), in.string(), in.list(Input::string));
+      case RETIRED -> throw new MalformedException("that request is no longer sent");
       case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());
       case DISMISS -> new Request.Dismiss(Address.read(in), in.string());
       case PURGE -> new Request.Purge(Address.read(in), in.string());

@@ -27,7 +27,6 @@ import dev.skald.model.deploy.Parts;
 import dev.skald.model.json.Codec;
 import dev.skald.model.value.NoResult;
 import dev.skald.model.wire.Bytes;
-import dev.skald.model.wire.Format;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -377,9 +376,6 @@ final class Planner {
   }
 
   private byte[] defaultOf(Plan.Entry<Object> step, ActionModel read) throws Failure {
-    if (!context.agreement().writes(Format.V6)) {
-      throw Failure.duringDeploy("a read must wait until every node has been upgraded");
-    }
     Object value = step.options().byDefault().orElse(null);
     return value == null
         ? Bytes.EMPTY

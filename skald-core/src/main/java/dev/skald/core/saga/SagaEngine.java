@@ -37,7 +37,6 @@ import dev.skald.model.catalog.ServiceModel;
 import dev.skald.model.catalog.UnavailableCodeException;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Bytes;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -442,7 +441,7 @@ public final class SagaEngine {
     ServiceModel service =
         context.catalog.service(saga.branches.get(call.key().branch()).target.type());
     ActionModel action = service == null ? null : service.action(call.action());
-    return action != null && context.rows.writes(Format.V6) ? action.toKeep(result) : result;
+    return action != null ? action.toKeep(result) : result;
   }
 
   public void callRefused(Call call, String reason) {

@@ -8,7 +8,6 @@ import dev.skald.core.backup.Segment;
 import dev.skald.core.context.Context;
 import dev.skald.core.port.Log;
 import dev.skald.core.state.CommittedState;
-import dev.skald.model.wire.Format;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,7 +70,7 @@ final class Archiver {
   }
 
   void tick() {
-    if (!queue.isOpen() || !context.rows.writes(Format.V6)) {
+    if (!queue.isOpen()) {
       close();
       stored = null;
     } else if (segmenter == null) {

@@ -7,7 +7,6 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.routing.Leaders;
 import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.shard.Proposer.Speculation;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import java.util.function.IntSupplier;
@@ -89,9 +88,9 @@ final class LeaderFrames {
       // The gateway has not heard of a split.
       loop.send(node, env.clusterMap().about(shard).toFrame());
     }
-    boolean tells = leaderless && env.clusterMap().agreement().writes(Format.V6);
+
     caller.notLeader(
-        loop, referral.getAsInt(), trouble.get(), tells ? loop.millis() - ledUntil : 0);
+        loop, referral.getAsInt(), trouble.get(), leaderless ? loop.millis() - ledUntil : 0);
   }
 
   void leaderChanged(int node) {

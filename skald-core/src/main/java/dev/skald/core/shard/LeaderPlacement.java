@@ -7,7 +7,6 @@ import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CheckpointPolicy;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.Comparator;
@@ -44,7 +43,7 @@ final class LeaderPlacement {
   /** Congestion must last this long, and twice as long before a node gives up its own shard. */
   private static final long CONGESTED_MILLIS = 1000;
 
-  /** Why a follower claims its shard. Sent by position, and 0.5.0 sends none. */
+  /** Why a follower claims its shard. Sent by position. */
   private enum Reason {
     RANK("which should lead it"),
     EVENNESS("to share out an absent node's work"),
@@ -174,8 +173,8 @@ final class LeaderPlacement {
     if (unreliable && offer.need() != HandOverOffer.Need.CONGESTED) {
       return null;
     }
-    // When neither has room, the work is best shared as it was planned. 0.5.0 does not say.
-    if (!own.load().hasRoom() && offer.need() == HandOverOffer.Need.NONE && offersAreKnown()) {
+    // When neither has room, the work is best shared as it was planned.
+    if (!own.load().hasRoom() && offer.need() == HandOverOffer.Need.NONE) {
       return null;
     }
     // Cold code congests a node with one shard, and leaders that are only busy do better than that.
@@ -206,10 +205,6 @@ final class LeaderPlacement {
     return remoteness(node) > remoteness(other);
   }
 
-  private boolean offersAreKnown() {
-    return env.clusterMap().agreement().writes(Format.V6);
-  }
-
   /** How many hashes this node leads in other nodes' place. */
   private long standingIn() {
     return hashes(
@@ -234,7 +229,7 @@ final class LeaderPlacement {
   /** On a leader, whose shard has run that many turns in the last second. */
   void offerIfDue(ShardSpec spec, Replica replica, LoopLoad own, long turns) {
     long now = loop.millis();
-    if (now - offeredAt < OFFER_MILLIS || !offersAreKnown()) {
+    if (now - offeredAt < OFFER_MILLIS) {
       return;
     }
     offeredAt = now;

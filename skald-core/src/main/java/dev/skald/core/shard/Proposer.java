@@ -340,7 +340,7 @@ final class Proposer {
    * Begins one change at a time, and none unless the replica is {@code free}. {@code successors}
    * gives the node to hand over to, or nobody.
    */
-  void tick(boolean free, boolean passesAnswersOn, IntSupplier successors) {
+  void tick(boolean free, IntSupplier successors) {
     Speculation current = speculation;
     if (current == null) {
       if (!stoppage.isEmpty() && !proposing) {
@@ -356,9 +356,7 @@ final class Proposer {
     }
     current
         .mover()
-        .tick(
-            free && unchanging(current),
-            () -> leader.windDownCalls(WIND_DOWN_MILLIS, passesAnswersOn));
+        .tick(free && unchanging(current), () -> leader.windDownCalls(WIND_DOWN_MILLIS, true));
     if (unchanging(current)) {
       successor = successors.getAsInt();
     }

@@ -42,8 +42,6 @@ import dev.skald.core.state.UnreadableRowException;
 import dev.skald.core.state.UpperHalf;
 import dev.skald.core.time.ShardClock;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.wire.Bytes;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -552,11 +550,6 @@ final class Shard implements Replica.Owner {
   }
 
   @Override
-  public boolean peersTakeTails() {
-    return env.clusterMap().agreement().writes(Format.V6);
-  }
-
-  @Override
   public boolean knowsTheTime(int peer) {
     return clock.hasHeardUs(peer);
   }
@@ -568,9 +561,7 @@ final class Shard implements Replica.Owner {
 
   @Override
   public byte[] verdict(OptionalLong takenAt) {
-    return env.clusterMap().agreement().writes(Format.V6)
-        ? new BatchDates.Verdict(takenAt.orElseGet(clock::now), takenAt.isPresent()).toPayload()
-        : Bytes.EMPTY;
+    return new BatchDates.Verdict(takenAt.orElseGet(clock::now), takenAt.isPresent()).toPayload();
   }
 
   @Override
@@ -637,7 +628,6 @@ final class Shard implements Replica.Owner {
       // A split is not over until its upper half has committed an entry.
       proposer.tick(
           splitChild == null && willingness != Willingness.LEAVING,
-          passesAnswersOn(),
           () -> chooseSuccessor(willingness));
     }
     if (proposer != null && awaitsStart) {
@@ -671,15 +661,11 @@ final class Shard implements Replica.Owner {
       return successor;
     }
     long mostMillis = own == Willingness.LEAVING ? LAST_CALLS_MILLIS : Proposer.WIND_DOWN_MILLIS;
-    if (current.leader().windDownCalls(mostMillis, passesAnswersOn())) {
+    if (current.leader().windDownCalls(mostMillis, true)) {
       return successor;
     }
     placement.keepClaimOf(successor);
     return Replica.NOBODY;
-  }
-
-  private boolean passesAnswersOn() {
-    return env.clusterMap().agreement().writes(Format.V6);
   }
 
   long queueDelayMillis() {

@@ -306,12 +306,9 @@ public final class Rows {
   public void append(Key key, Row row) {
     if (key.table() != Store.APPENDED_TABLE) {
       throw new IllegalArgumentException("rows can't be appended to table " + key.table());
-    } else if (writes(Format.V6)) {
-      row.writeTo(rowBuffer.clear());
-      openAppended.add(key, rowBuffer);
-    } else {
-      put(key, row);
     }
+    row.writeTo(rowBuffer.clear());
+    openAppended.add(key, rowBuffer);
   }
 
   public void delete(Key key) {

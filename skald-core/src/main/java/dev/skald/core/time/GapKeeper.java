@@ -2,7 +2,6 @@ package dev.skald.core.time;
 
 import dev.skald.core.state.BatchDates;
 import dev.skald.core.state.Rows;
-import dev.skald.model.wire.Format;
 import java.util.function.LongSupplier;
 
 /**
@@ -65,7 +64,7 @@ public final class GapKeeper {
 
   /** Gives the dates of the batch that is being sealed. Those of the next are later. */
   public BatchDates takeDates() {
-    if (!keepsGaps()) {
+    if (!hasPeers) {
       return BatchDates.NONE;
     }
     BatchDates dates = new BatchDates(first, Math.max(last, time.now()));
@@ -74,12 +73,8 @@ public final class GapKeeper {
     return dates;
   }
 
-  private boolean keepsGaps() {
-    return hasPeers && rows.writes(Format.V6);
-  }
-
   private void save(Gaps next) {
-    if (keepsGaps() && !next.equals(gaps)) {
+    if (hasPeers && !next.equals(gaps)) {
       gaps = next;
       rows.put(Gaps.KEY, next);
     }

@@ -164,14 +164,12 @@ public final class ShardTime {
    * As {@link #takeCheck}, for the deadlines and lifetimes that the open batch may have begun.
    * Those need only not count from the past. Unless the check is {@code required}, it is left to
    * the peers: they would replace a suspended leader, or else refuse its batch.
-   *
-   * @param followersRefuse false while a follower may be of 0.5.0
    */
-  public @Nullable BooleanSupplier checkOfWaits(boolean followersRefuse, boolean required) {
+  public @Nullable BooleanSupplier checkOfWaits(boolean required) {
     long used = leastOffset;
     batchIsEmpty();
     // A refusal costs an election, so a machine that knows that it has slept asks first.
-    boolean asks = required || (clock.missesPeer() && (!followersRefuse || clock.hasJustWoken()));
+    boolean asks = required || (clock.missesPeer() && clock.hasJustWoken());
     return asks ? () -> wasNotBehind(used) : null;
   }
 

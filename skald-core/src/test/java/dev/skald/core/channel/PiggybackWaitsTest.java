@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 /** A saga's shard and an object's, each with other work that keeps its commits flowing. */
 class PiggybackWaitsTest {
   private final Topology topology = Topology.even(1, 2);
-  private Side sagas = new Side(0, Format.V6);
-  private Side objects = new Side(1, Format.V6);
+  private Side sagas = new Side(0, Format.newest());
+  private Side objects = new Side(1, Format.newest());
   private boolean otherWork = true;
 
   private final class Side {
@@ -233,19 +233,6 @@ class PiggybackWaitsTest {
 
     assertThat(objects.handled).hasSize(2);
     assertThat(sagas.outbox.backlogBytes()).isZero();
-  }
-
-  @Test
-  void beforeFormat6EveryParcelHasAPromptReceipt() {
-    sagas = new Side(0, Format.oldestWritten());
-    objects = new Side(1, Format.oldestWritten());
-    pass(400);
-    exchange(1);
-    release(1);
-    pass(140);
-
-    assertThat(objects.handled).hasSize(2);
-    assertThat(sagas.outbox.backlogBytes() + objects.outbox.backlogBytes()).isZero();
   }
 
   private static Envelope replyTo(Envelope.Step step) {

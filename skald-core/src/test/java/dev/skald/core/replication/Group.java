@@ -32,7 +32,6 @@ final class Group {
   int entryOverhead;
   int snapshotBytes = 100;
   int linkMicros = 100;
-  boolean takesTails = true;
 
   /** The share of frames that are lost, repeated or late, and of disk operations that go badly. */
   double badLuck;

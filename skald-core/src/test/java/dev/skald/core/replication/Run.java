@@ -108,11 +108,6 @@ final class Run implements Loop, Replica.Owner {
   }
 
   @Override
-  public boolean peersTakeTails() {
-    return group.takesTails;
-  }
-
-  @Override
   public Output newFrame(int capacity) {
     return new Output(capacity + 16).u8(0);
   }

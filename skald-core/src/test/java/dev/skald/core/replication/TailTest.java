@@ -7,7 +7,6 @@ import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.core.replication.RaftMessage.Report;
 import dev.skald.core.replication.RaftMessage.Tail;
 import dev.skald.core.replication.RaftMessage.TailAnswer;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,18 +82,6 @@ class TailTest {
     group.start(1);
 
     group.await(3000, group::level);
-  }
-
-  @Test
-  void noneIsOfferedToAnEarlierRelease() {
-    group.takesTails = false;
-    leaveAnEntryUncommitted();
-    List<Group.Packet> sent = group.watch();
-
-    group.spec.nodes().forEach(group::start);
-
-    group.await(3000, group::level);
-    assertThat(sent).noneMatch(packet -> packet.message() instanceof Tail);
   }
 
   private Position commitAndForget() {

@@ -134,8 +134,8 @@ class RowsTest {
           RowsTest leader = new RowsTest();
           RowsTest follower = new RowsTest();
           Random random = new Random(any.seed());
-          int[] format = {Format.V6 - 1};
-          Rows view = new Rows(leader.state, () -> format[0]);
+
+          Rows view = new Rows(leader.state);
           TreeMap<Key, byte[]> model = new TreeMap<>();
           byte[] sealed = null;
           for (int i = 0; i < 3000; i++) {
@@ -143,7 +143,11 @@ class RowsTest {
             if (choice >= 10) {
               Key key = Key.of(Table.CLIENT_KEY.key().i32(random.nextInt(2000)));
               model.put(key, new Output(8).i32(i).raw(new byte[i % 200]).toBytes());
-              view.append(key, new Row.Raw(model.get(key)));
+              if (i <= 500) {
+                view.put(key, new Row.Raw(model.get(key))); // As format 5 stored it.
+              } else {
+                view.append(key, new Row.Raw(model.get(key)));
+              }
               assertThat(view.onlyInStore(key)).isFalse();
             } else if (choice < 6 && sealed == null) {
               sealed = view.seal(0);
@@ -159,7 +163,6 @@ class RowsTest {
             }
             if (i == 500) {
               assertThat(leader.store.appended).isEmpty();
-              format[0] = Format.V6;
             }
             Key probe = Key.of(Table.CLIENT_KEY.key().i32(random.nextInt(2000)));
             Row.Raw found = view.get(probe, Row.Raw::read);

@@ -217,7 +217,7 @@ public final class IndexModel {
     return summed != null;
   }
 
-  /** Whether format 5 can hold it. */
+  /** Whether it only finds, and neither orders nor counts. */
   public boolean isPlain() {
     return !isOrdered() && !isCounted();
   }

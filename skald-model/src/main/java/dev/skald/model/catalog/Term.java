@@ -39,7 +39,7 @@ public record Term(long index, long high, long low, String rank, @Nullable Long 
     return new Term(index, high, low, rank, amount);
   }
 
-  /** Whether format 5 can hold it. */
+  /** Whether it has neither a rank nor an amount. */
   public boolean isPlain() {
     return rank.isEmpty() && amount == null;
   }

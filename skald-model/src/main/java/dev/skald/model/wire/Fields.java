@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * those can start with the mark, and the reader needs neither a version nor the bytes that are
  * left.
  *
- * <p>Give a field a value only once the cluster has agreed on {@link Format#V6}, and decide that
- * where the value is made, so that a leader's memory equals its log. No reader can then meet a tag
- * that it lacks. One that does throws {@link MalformedException}, and never skips the field.
+ * <p>Give a field a value only once the cluster has agreed on the format that added it, and decide
+ * that where the value is made, so that a leader's memory equals its log. No reader can then meet a
+ * tag that it lacks. One that does throws {@link MalformedException}, and never skips the field.
  */
 public final class Fields {
   public static final Fields NONE =

@@ -2,7 +2,7 @@ package dev.skald.model.wire;
 
 /**
  * The versions of the encoding of everything that nodes store and send each other. Release 0.1.0
- * has version 1, 0.2.0 has version 2, and so on up to 0.6.0, which has version 6. {@code
+ * has version 1, 0.2.0 has version 2, and so on up to 0.7.0, which has version 7. {@code
  * docs/compatibility.md} has the policy.
  *
  * <p>A node writes the version that its cluster has agreed on, which may be below {@link #newest}.
@@ -30,7 +30,7 @@ public final class Format {
 
   /** The oldest version that this release writes and sends, until its cluster agrees on a newer. */
   public static int oldestWritten() {
-    return 5;
+    return 6;
   }
 
   /**
@@ -43,7 +43,7 @@ public final class Format {
 
   /** The newest version that this release reads and writes. */
   public static int newest() {
-    return 6;
+    return 7;
   }
 
   public static boolean isReadable(int version) {

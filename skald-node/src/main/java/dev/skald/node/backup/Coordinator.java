@@ -4,7 +4,6 @@ import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.model.deploy.BuildsView;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Sha256;
 import dev.skald.node.backup.BackupBucket.Shareable;
 import dev.skald.node.backup.BackupStore.Contents;
@@ -77,7 +76,7 @@ final class Coordinator {
     Origin origin = origin(upgrading, number, last);
     AtomicLong copied = new AtomicLong();
     List<Shard> shards = cut.copy(its -> upload(its, last, copied), note);
-    String build = upgrading || builds.format() < Format.V6 ? null : Schedule.ownBuild();
+    String build = upgrading ? null : Schedule.ownBuild();
     Contents contents = new Contents(builds.format(), origin, shards, founding, build);
     String name =
         bucket.complete(Instant.now(), contents, order.keep(), () -> requireLatest(number), note);

@@ -548,7 +548,7 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
-  void aNodeOfTheLastReleaseGetsNothingTakenOutsideTheLedger() throws IOException {
+  void nothingIsTakenOutsideTheLedger() throws IOException {
     begin("psp");
     send(Request.start("sale", "s1", "100".getBytes(UTF_8), 0));
     Address sale = new Address("sale", "s1");
@@ -556,8 +556,6 @@ class WebhookRepeatsTest extends ApiFixture {
     assertThat(send(new Request.Signal(sale, "paid", Json.write(100), "webhook:psp")).status())
         .isEqualTo(429);
     assertThat(send(keyed("t1", "add", 5, "e1")).status()).isEqualTo(429);
-    assertThat(send(new Request.RecallEvent(new Address("till", "t1"), "e1", List.of())).status())
-        .isEqualTo(409);
 
     assertThat(step()).isEqualTo("paid");
     assertThat(cents("t1")).isZero();

@@ -24,8 +24,7 @@ import java.util.List;
 
 /**
  * Measures what clients' keys alone cost one leader and its store: {@code KeysBench FOLDER MILLIONS
- * FORMAT MEMORY_MIB}. Format 5 keeps them as sorted rows, and 6 in blocks. Little memory shows a
- * store whose filters have overflowed.
+ * MEMORY_MIB}. Little memory shows a store whose filters have overflowed.
  */
 final class KeysBench {
   private static final int KEYS_A_BATCH = 100;
@@ -45,19 +44,19 @@ final class KeysBench {
   private final Rows rows;
   private long keys;
 
-  private KeysBench(NodeStorage storage, int format) {
+  private KeysBench(NodeStorage storage) {
     store = storage.openStore(0, loop.loop);
     state = new CommittedState(store);
-    rows = new Rows(state, () -> Math.min(format, Format.newest()));
+    rows = new Rows(state, Format::newest);
   }
 
   public static void main(String[] args) throws Exception {
     Path folder = Files.createTempDirectory(Path.of(args[0]), "bench");
     StorageLimits limits =
-        new StorageLimits(Long.parseLong(args[3]) << 20, 512, 1L << 30, DAY, DAY, false);
+        new StorageLimits(Long.parseLong(args[2]) << 20, 512, 1L << 30, DAY, DAY, false);
     try (NodeStorage storage =
         NodeStorage.open(folder, "bench", 0, false, limits, Throwable::printStackTrace)) {
-      KeysBench bench = new KeysBench(storage, Integer.parseInt(args[2]));
+      KeysBench bench = new KeysBench(storage);
       while (bench.keys < 1e6 * Double.parseDouble(args[1])) {
         bench.report();
       }

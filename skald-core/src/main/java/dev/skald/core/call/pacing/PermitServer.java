@@ -9,7 +9,6 @@ import dev.skald.core.lease.Lease;
 import dev.skald.core.lease.PermitQueue;
 import dev.skald.core.lease.PermitReport;
 import dev.skald.core.state.Key;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.LinkedHashMap;
@@ -103,10 +102,9 @@ public final class PermitServer {
       timeoutMillis = account.timeoutMillis();
     }
 
-    PermitAccount toAccount(boolean format6) {
-      long arrived = format6 ? departed : 0;
+    PermitAccount toAccount() {
       return new PermitAccount(
-          run, node, replyTo, askedAt, granted, aged, arrived, unused, ended, timeoutMillis);
+          run, node, replyTo, askedAt, granted, aged, departed, unused, ended, timeoutMillis);
     }
   }
 
@@ -231,7 +229,7 @@ public final class PermitServer {
       shareSpare(now);
     }
     for (Holder holder : owedAnswer) {
-      context.rows.put(keyOf(holder.run), holder.toAccount(context.rows.writes(Format.V6)));
+      context.rows.put(keyOf(holder.run), holder.toAccount());
       Grant grant = new Grant(holder.run, holder.askedAt, holder.granted, holders.size());
       context.afterCommit(() -> answer(holder, grant));
     }

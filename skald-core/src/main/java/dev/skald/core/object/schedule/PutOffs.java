@@ -5,7 +5,6 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.Arrays;
@@ -76,7 +75,7 @@ final class PutOffs {
 
   /** Begins to keep rows, once the cluster writes a format that has them. */
   void tick() {
-    if (!isRecording() && context.rows.writes(Format.V6)) {
+    if (!isRecording()) {
       setUnrecorded(context.now(), unrecorded.bound);
     }
   }
