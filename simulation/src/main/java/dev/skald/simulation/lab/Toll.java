@@ -6,9 +6,12 @@ import dev.skald.api.Attempt;
 import dev.skald.api.Callback;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.ExternalStep;
+import dev.skald.api.NotSent;
 import dev.skald.api.Outcome;
 import dev.skald.api.Reply;
 import dev.skald.api.Result;
+import dev.skald.api.Retry;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.StepWithResult;
@@ -37,6 +40,15 @@ public final class Toll {
   /** The booth at which every toll's child takes the input's fare. */
   public static final String LANES = "lanes";
 
+  /**
+   * A saga whose only call long goes unsent, so that a cancel ends it in whichever turn drops that.
+   */
+  public static final String PERMIT = "permit";
+
+  private static final int UNSENT_ATTEMPTS = 12;
+  private static final Duration PERMIT_DEADLINE = Duration.ofSeconds(30);
+  private static final Retry EAGER =
+      new Retry(Duration.ofMillis(10), Duration.ofMillis(50), Duration.ofSeconds(1));
   private static final Duration KEY_LIFETIME = Duration.ofDays(7);
   private static final Duration WAIT = Duration.ofSeconds(3);
   private static final Duration BILLED_AFTER = Duration.ofMillis(700);
@@ -54,12 +66,27 @@ public final class Toll {
             Fare.class,
             Fare::new,
             Meter.Quote::new,
+            Barrier.Hold::new,
             (fare, booth) -> new Booth.Take(fare).to(booth));
 
     record Fare(long cents) implements Priced {
       @Override
       public long total() {
         return cents;
+      }
+    }
+
+    record Barrier() {
+      record Hold(Fare fare) implements ExternalStep<Barrier, Void> {
+        @Override
+        public CompletionStage<Void> run(Barrier barrier, Attempt attempt) {
+          return onceReachable(attempt);
+        }
+
+        @Override
+        public CompletionStage<?> undo(Barrier barrier, Void held, Attempt attempt) {
+          return CompletableFuture.completedFuture(null);
+        }
       }
     }
 
@@ -140,6 +167,10 @@ public final class Toll {
       return PLANS.addTo(
           app.object(BOOTH, new Booth(0))
               .service(
+                  Service.of("barrier", Barrier.class, new Barrier())
+                      .withKeyLifetime(KEY_LIFETIME)
+                      .withRetry(EAGER))
+              .service(
                   Service.of("meter", Meter.class, new Meter()).withKeyLifetime(KEY_LIFETIME)));
     }
   }
@@ -151,6 +182,7 @@ public final class Toll {
             Fare.class,
             Fare::of,
             Meter.Quote::new,
+            Barrier.Hold::new,
             (fare, booth) -> new Booth.Take(fare).to(booth));
 
     record Fare(long cents, Optional<Long> fee) implements Priced {
@@ -161,6 +193,20 @@ public final class Toll {
       @Override
       public long total() {
         return cents + fee.orElse(0L);
+      }
+    }
+
+    record Barrier() {
+      record Hold(Fare fare) implements ExternalStep<Barrier, Void> {
+        @Override
+        public CompletionStage<Void> run(Barrier barrier, Attempt attempt) {
+          return onceReachable(attempt);
+        }
+
+        @Override
+        public CompletionStage<?> undo(Barrier barrier, Void held, Attempt attempt) {
+          return CompletableFuture.completedFuture(null);
+        }
       }
     }
 
@@ -241,8 +287,18 @@ public final class Toll {
       return PLANS.addTo(
           app.object(BOOTH, new Booth(0))
               .service(
+                  Service.of("barrier", Barrier.class, new Barrier())
+                      .withKeyLifetime(KEY_LIFETIME)
+                      .withRetry(EAGER))
+              .service(
                   Service.of("meter", Meter.class, new Meter()).withKeyLifetime(KEY_LIFETIME)));
     }
+  }
+
+  private static CompletionStage<Void> onceReachable(Attempt attempt) {
+    return Lab.strikes(attempt.idempotencyKey(), UNSENT_ATTEMPTS)
+        ? CompletableFuture.failedFuture(new NotSent("the barrier refuses connections"))
+        : CompletableFuture.completedFuture(null);
   }
 
   private static long totalOf(Outcome<? extends Priced> outcome) {
@@ -257,15 +313,16 @@ public final class Toll {
   /**
    * A toll that completes has taken its input and its signal twice, at the booth that has its id.
    */
-  private record Plans<F>(Saga<F, F> lane, Saga<F, F> toll) {
+  private record Plans<F>(Saga<F, F> lane, Saga<F, F> toll, Saga<F, ?> permit) {
     App addTo(App app) {
-      return app.saga(lane).saga(toll);
+      return app.saga(lane).saga(toll).saga(permit);
     }
 
     static <F extends Priced> Plans<F> of(
         Class<F> type,
         LongFunction<F> fareOf,
         Function<F, Action<?, F>> quote,
+        Function<F, Work<Void>> hold,
         BiFunction<F, String, Work<F>> take) {
       Saga<F, F> lane =
           Saga.of("lane", type, plan -> plan.step("take", (fare, done) -> take.apply(fare, LANES)));
@@ -292,7 +349,14 @@ public final class Toll {
                 return plan.finish(
                     "surcharge", (fare, done) -> take.apply(done.get(quoted), done.id()));
               });
-      return new Plans<>(lane, toll);
+      Saga<F, ?> permit =
+          Saga.of(
+              PERMIT,
+              type,
+              plan ->
+                  plan.deadline(PERMIT_DEADLINE)
+                      .step("hold", (fare, done) -> hold.apply(fareOf.apply(fare.total()))));
+      return new Plans<>(lane, toll, permit);
     }
   }
 }

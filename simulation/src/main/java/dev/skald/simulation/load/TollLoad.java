@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Tolls and scheduled fares, from clients that send the added field whenever a node takes it. */
+/**
+ * Tolls, cancelled permits and scheduled fares, from clients that send the added field whenever a
+ * node takes it.
+ */
 public final class TollLoad implements Load {
   private static final long FARE = 10;
   private static final byte[] WHOLE = Json.write(Map.of("cents", FARE));
@@ -29,6 +32,7 @@ public final class TollLoad implements Load {
   private final Map<String, Long> passes = new HashMap<>();
   private final List<String> driven = new ArrayList<>();
   private final List<String> open = new ArrayList<>();
+  private final List<String> permits = new ArrayList<>();
   private final Map<String, Boolean> completed = new LinkedHashMap<>();
 
   public TollLoad(Client client, Dice dice) {
@@ -40,6 +44,9 @@ public final class TollLoad implements Load {
   @Override
   public void act() {
     String name = client.newName("toll");
+    if (dice.chance(0.5)) {
+      startAndCancelPermit(name);
+    }
     if (dice.chance(0.3)) {
       String booth = dice.pick(booths);
       passes.merge(booth, FARE, Long::sum);
@@ -60,6 +67,20 @@ public final class TollLoad implements Load {
           open.add(name);
           client.later(dice.between(0, 1500), () -> payOrCancel(name));
         });
+  }
+
+  private void startAndCancelPermit(String id) {
+    permits.add(id);
+    client.persist(
+        Request.start(Toll.PERMIT, id, WHOLE, 0),
+        started ->
+            client.later(
+                dice.between(0, 3000),
+                () -> client.persist(Request.cancel(Toll.PERMIT, id), anyAnswer -> {})));
+  }
+
+  private String statusOf(String saga, String id) {
+    return Json.tree(client.ask(Request.inspect(saga, id)).body()).path("status").asString();
   }
 
   private void payOrCancel(String id) {
@@ -88,9 +109,9 @@ public final class TollLoad implements Load {
 
   @Override
   public void catchUp() {
+    permits.removeIf(id -> List.of("completed", "compensated").contains(statusOf(Toll.PERMIT, id)));
     for (String id : List.copyOf(open)) {
-      String status =
-          Json.tree(client.ask(Request.inspect(Toll.SAGA, id)).body()).path("status").asString();
+      String status = statusOf(Toll.SAGA, id);
       if (status.equals("completed") || status.equals("compensated")) {
         open.remove(id);
         completed.put(id, status.equals("completed"));
@@ -102,6 +123,7 @@ public final class TollLoad implements Load {
   public void audit() {
     catchUp();
     Invariant.EVERYTHING_ENDS.requireEqual("The tolls that have not ended", open, List.of());
+    Invariant.EVERYTHING_ENDS.requireEqual("The permits that have not ended", permits, List.of());
     completed.forEach((id, whole) -> requireTaken(id, whole ? 4 * FARE : 0));
     requireTaken(Toll.LANES, FARE * completed.values().stream().filter(whole -> whole).count());
     driven.forEach(

@@ -17,6 +17,9 @@ import java.util.List;
 /**
  * Decides what follows an attempt: the call is settled, queued again, or parked for an operator. It
  * keeps the list of stalled work in step. Each method takes a call that has left its queue.
+ *
+ * <p>A step that is queued again may be dropped at once, and its saga may then end. So {@link
+ * #queue} or {@link #list} is the last thing done with a call.
  */
 final class Outcomes {
   /** A call is listed as stalled from this many failures, or if it must wait this long. */
@@ -76,6 +79,7 @@ final class Outcomes {
             Math.max(wait, restMillis),
             0,
             true,
+            false,
             listener);
       }
       case Ending.Failed failed
@@ -102,12 +106,14 @@ final class Outcomes {
                 || failed.cause() == Ending.Cause.BUILD
                 || flight.window.closed();
         long rest = Math.max(restMillis, flight.restMillis);
-        long due = failed(flight, call.with(stats), rest, failed.waitMillis(), stalled, listener);
-        if (failed.cause() == Ending.Cause.BUILD
-            && due != FOR_GOOD
-            && call.purpose() == Call.Purpose.STEP) {
-          listener.needsAnotherBuild(call, due);
-        }
+        failed(
+            flight,
+            call.with(stats),
+            rest,
+            failed.waitMillis(),
+            stalled,
+            failed.cause() == Ending.Cause.BUILD,
+            listener);
       }
     }
   }
@@ -137,29 +143,29 @@ final class Outcomes {
         || call.stats().failures() >= STALLED_FAILURES;
   }
 
-  /**
-   * {@code askedWait} is the service's or the action's, which no slow clock may shorten. Gives the
-   * time of the next attempt.
-   */
-  private long failed(
+  /** {@code askedWait} is the service's or the action's, which no slow clock may shorten. */
+  private void failed(
       InFlightCall flight,
       Call failed,
       long leastWait,
       long askedWait,
       boolean stalled,
+      boolean needsAnotherBuild,
       Calls.Listener listener) {
     context.counters.add(Counters.Count.FAILED_ATTEMPTS, 1);
     ServiceQueue calls = flight.calls();
     Call call = ages.correct(failed);
     if (hasNoAttemptLeft(call, flight.policy())) {
       giveUp(calls, call, listener);
-      return FOR_GOOD;
+      return;
     }
     long wait = Math.max(leastWait, context.time.backOff(call.stats().failures(), flight.policy()));
     long due = context.time.after(wait);
     Queued next = askedWait > 0 ? askedWaits.begin(call, askedWait, due) : new Queued(call, due);
+    if (needsAnotherBuild && call.purpose() == Call.Purpose.STEP) {
+      listener.needsAnotherBuild(call, next.due());
+    }
     awaitRetry(calls, next, stalled, listener);
-    return next.due();
   }
 
   /** Queues a call again if a clock's leap has made it due within a wait that was asked for. */

@@ -26,7 +26,7 @@ final class CallOwners implements Calls.Listener {
 
   @Override
   public void applied(String service, Call call, byte[] result) {
-    if (isAwaitedBySaga(call)) {
+    if (isOfSaga(call)) {
       sagas.callApplied(call, result);
     } else if (call.replyTo() != null) {
       objects.deliver(call.replyTo().done(new Address("service", service), result));
@@ -35,7 +35,7 @@ final class CallOwners implements Calls.Listener {
 
   @Override
   public void refused(String service, Call call, String reason) {
-    if (isAwaitedBySaga(call)) {
+    if (isOfSaga(call)) {
       sagas.callRefused(call, reason);
     } else if (call.replyTo() != null) {
       objects.deliver(call.replyTo().refused(new Address("service", service), reason));
@@ -51,33 +51,31 @@ final class CallOwners implements Calls.Listener {
 
   @Override
   public void unsent(Call step, long ticket) {
-    if (!isAbandoned(step)) {
-      sagas.callUnsent(step, ticket);
-    }
+    sagas.callUnsent(step, ticket);
   }
 
   @Override
   public long deadline(Call step) {
-    return isAbandoned(step) ? 0 : sagas.deadline(step.owner(), step.key().branch());
+    return sagas.deadline(step);
   }
 
   @Override
   public boolean isBeingUndone(Call step) {
-    return isAbandoned(step) || sagas.isBeingUndone(step.owner());
+    return sagas.isBeingUndone(step);
   }
 
   @Override
   public boolean isAbandoned(Call call) {
-    return call.onlyReads() && call.purpose() == Call.Purpose.STEP && !sagas.awaits(call);
+    return sagas.hasAbandoned(call);
   }
 
-  private boolean isAwaitedBySaga(Call call) {
-    return call.purpose() != Call.Purpose.ACTION && !isAbandoned(call);
+  private static boolean isOfSaga(Call call) {
+    return call.purpose() != Call.Purpose.ACTION;
   }
 
   @Override
   public void resolved(Call call, String finding) {
-    if (isAwaitedBySaga(call)) {
+    if (isOfSaga(call)) {
       sagas.callResolved(call, finding);
     }
   }
@@ -89,7 +87,7 @@ final class CallOwners implements Calls.Listener {
 
   @Override
   public void stalled(Call call, String reason) {
-    if (isAwaitedBySaga(call)) {
+    if (isOfSaga(call)) {
       sagas.callStalled(call, reason);
     }
   }

@@ -1,7 +1,6 @@
 package dev.skald.core.saga;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
@@ -27,6 +26,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.UserCode;
 import dev.skald.core.watch.Watchers;
 import dev.skald.model.catalog.ActionModel;
@@ -424,9 +424,33 @@ public final class SagaEngine {
     store.warmer.warm();
   }
 
+  /**
+   * The saga that waits for that step or undo. Null if it has ended, or has gone on without that
+   * read. Every report of a call begins here, since an earlier one may have ended its saga.
+   */
+  private @Nullable RunningSaga callerOf(Call call) {
+    RunningSaga saga = store.sender(call.owner(), call.key());
+    return saga != null
+            && mayBeAbandoned(call)
+            && saga.branches.get(call.key().branch()).state != Branch.State.PENDING
+        ? null
+        : saga;
+  }
+
+  private static boolean mayBeAbandoned(Call call) {
+    return call.onlyReads() && call.purpose() == Call.Purpose.STEP;
+  }
+
+  /** Whether it is a read that its saga has gone on without. */
+  public boolean hasAbandoned(Call call) {
+    return mayBeAbandoned(call) && callerOf(call) == null;
+  }
+
   public void callApplied(Call call, byte[] result) {
-    RunningSaga saga = running(call.owner());
-    if (call.purpose() == Call.Purpose.UNDO) {
+    RunningSaga saga = callerOf(call);
+    if (saga == null) {
+      listIfItStands(call);
+    } else if (call.purpose() == Call.Purpose.UNDO) {
       machine.undone(saga, call.key().branch());
     } else {
       machine.applied(
@@ -434,6 +458,20 @@ public final class SagaEngine {
           call.key().branch(),
           new SagaStore.Detail(
               call.action(), call.body(), resultToKeep(saga, call, result), call.id().seenAt(0)));
+    }
+  }
+
+  /** A saga outlives its calls that have effects. Should one not, nothing else would show that. */
+  private void listIfItStands(Call applied) {
+    if (!applied.onlyReads()) {
+      Reconciliation.ofCall(applied.idempotencyKey())
+          .list(
+              context.stalledWork,
+              applied.owner(),
+              applied.action()
+                  + " was applied after its saga had ended, which is a bug in Skald: look its key up"
+                  + " at its service, put right what differs, and dismiss this",
+              new JsonObject().text("key", applied.idempotencyKey()).toBytes());
     }
   }
 
@@ -445,21 +483,30 @@ public final class SagaEngine {
   }
 
   public void callRefused(Call call, String reason) {
-    machine.refused(running(call.owner()), call.key().branch(), reason);
+    RunningSaga saga = callerOf(call);
+    if (saga != null) {
+      machine.refused(saga, call.key().branch(), reason);
+    }
   }
 
   public void callUnsent(Call call, long ticket) {
-    machine.unsent(running(call.owner()), call.key().branch(), ticket);
+    RunningSaga saga = callerOf(call);
+    if (saga != null) {
+      machine.unsent(saga, call.key().branch(), ticket);
+    }
   }
 
   public void callStalled(Call call, String reason) {
-    machine.callStalled(running(call.owner()), call.key().branch(), reason);
+    RunningSaga saga = callerOf(call);
+    if (saga != null) {
+      machine.callStalled(saga, call.key().branch(), reason);
+    }
   }
 
   /** A call needs another build. If that is being rolled out, its saga waits for it. */
   public void callDeferred(Call call, long nextAttempt) {
-    if (!context.agreement().outdated().isEmpty()) {
-      RunningSaga saga = running(call.owner());
+    RunningSaga saga = callerOf(call);
+    if (saga != null && !context.agreement().outdated().isEmpty()) {
       machine.awaitUpgrade(saga, call.key().branch(), nextAttempt);
       machine.save(saga);
     }
@@ -467,27 +514,27 @@ public final class SagaEngine {
 
   /** Journals an operator's word on a call. What follows from it is recorded next. */
   public void callResolved(Call call, String finding) {
-    RunningSaga saga = running(call.owner());
-    new SagaJournal(context, store, planner)
-        .resolved(saga, call.key().branch(), call.idempotencyKey(), finding);
-    machine.inDoubt.resolved(saga);
-    store.saveProgress(saga);
+    RunningSaga saga = callerOf(call);
+    if (saga != null) {
+      new SagaJournal(context, store, planner)
+          .resolved(saga, call.key().branch(), call.idempotencyKey(), finding);
+      machine.inDoubt.resolved(saga);
+      store.saveProgress(saga);
+    }
   }
 
-  /** Whether the saga that made that call still waits for its end. */
-  public boolean awaits(Call step) {
-    RunningSaga saga = store.sender(step.owner(), step.key());
-    return saga != null && saga.branches.get(step.key().branch()).state == Branch.State.PENDING;
+  /** Whether that step's saga no longer wants it. */
+  public boolean isBeingUndone(Call step) {
+    RunningSaga saga = callerOf(step);
+    return saga == null || saga.status == SagaRow.Status.COMPENSATING;
   }
 
-  public boolean isBeingUndone(Address address) {
-    return requireNonNull(store.load(address)).status == SagaRow.Status.COMPENSATING;
-  }
-
-  /** When the saga will give up on that branch. */
-  public long deadline(Address address, int branch) {
-    RunningSaga saga = running(address);
-    return Math.min(saga.deadline(), saga.branches.get(branch).limitAt());
+  /** When that step's saga will give up on it, or 0 if it has. */
+  public long deadline(Call step) {
+    RunningSaga saga = callerOf(step);
+    return saga == null
+        ? 0
+        : Math.min(saga.deadline(), saga.branches.get(step.key().branch()).limitAt());
   }
 
   /** For a shard that has no leader yet. The saga must be running. */

@@ -210,7 +210,7 @@ public class SagaEngineTest {
     sagas.runTimers();
 
     assertThat(calls.added).hasSize(2);
-    assertThat(sagas.isBeingUndone(start.address())).isFalse();
+    assertThat(sagas.isBeingUndone(calls.added.getLast())).isFalse();
   }
 
   @Test
@@ -222,7 +222,7 @@ public class SagaEngineTest {
     electLeader();
     shard.beginRound(context, 29_000);
     assertThat(sagas.anyDeadlineDue()).isFalse();
-    assertThat(sagas.nextDue()).isEqualTo(sagas.deadline(SAGA, 0));
+    assertThat(sagas.nextDue()).isEqualTo(sagas.deadline(calls.added.getFirst()));
     shard.beginRound(context, 1000);
     assertThat(sagas.anyDeadlineDue()).isTrue();
     sagas.runDeadlines();
