@@ -36,6 +36,9 @@ public enum Field {
   /** On the answer that a replica does not lead: for how many milliseconds it has known of none. */
   LEADERLESS(61),
 
+  /** On a feed's cursor: how many of its type's entries in its batch have been read. Format 7. */
+  FEED_WITHIN(62),
+
   // 80 to 99: replication, channels and the directory.
 
   /** On a node, with no value: it is a router. */
