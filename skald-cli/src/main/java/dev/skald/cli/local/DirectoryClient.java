@@ -145,7 +145,6 @@ public final class DirectoryClient implements AncestryCheck.Cluster, AutoCloseab
         kind -> HttpCall.of("POST", "v1", "admin", kind, number, Integer.toString(request.hash()));
     return switch (request) {
       case Request.Cut unused -> call.apply("cuts");
-      case Request.Hold unused -> call.apply("holds");
       case Request.Arm arm -> call.apply("arms").query("cut", Long.toString(arm.cut()));
     };
   }

@@ -17,14 +17,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Has every shard keep the same cut. It arms each with a time that is a little way off, and they
@@ -47,20 +45,13 @@ public final class Backup {
   /**
    * What a shard's leader answers.
    *
-   * @param number that of the latest backup that it knows of, or at the end of a hold, of the
-   *     latest that it held throughout
+   * @param number that of the latest backup that it knows of
    * @param end where its range ends now. If it was asked for the cut that it was armed with, the
    *     range and the node are those of that cut.
-   * @param times null while the shard writes format 5
-   * @param spares the other nodes that keep the cut, or null in format 5
+   * @param spares the other nodes that keep the cut
    */
   public record Reached(
-      long number,
-      int shard,
-      int end,
-      int node,
-      @Nullable Times times,
-      @Nullable List<Integer> spares) {}
+      long number, int shard, int end, int node, Times times, List<Integer> spares) {}
 
   /**
    * In epoch milliseconds.
@@ -144,13 +135,10 @@ public final class Backup {
     clockLeads.clear();
     slowestRoundMillis = 0;
     List<Reached> shards = askAll(List.of(), hash -> new Request.Cut(hash, 0));
-    if (shards.stream().anyMatch(shard -> shard.times() == null)) {
-      return new HeldCut(cluster, shards).take(nextNumber(shards), this::awaitSaved);
-    }
     for (int arming = 1; arming <= MOST_ARMINGS; arming++) {
       long number = nextNumber(shards);
       long dueAt = cluster.millis() + ((LEAST_NOTICE_MILLIS + slowestRoundMillis) << arming);
-      long reached = shards.stream().mapToLong(shard -> timesOf(shard).cut()).max().orElseThrow();
+      long reached = shards.stream().mapToLong(shard -> shard.times().cut()).max().orElseThrow();
       long cut = Math.max(reached + 1, dueAt + usualClockLead());
       shards = askPatiently(shards, hash -> new Request.Arm(hash, number, cut));
       // A shard that was armed after the time may have run turns that should follow the cut.
@@ -176,17 +164,11 @@ public final class Backup {
     return clockLeads.stream().sorted().toList().get(clockLeads.size() / 2);
   }
 
-  /** A leader whose node has yet to hear of format 6 has no times. */
-  private static Times timesOf(Reached shard) {
-    return Objects.requireNonNullElse(shard.times(), new Times(0, 0, 0));
-  }
-
   private static boolean areArmed(List<Reached> shards, long number, long cut) {
-    return shards.stream()
-        .allMatch(each -> each.number() == number && timesOf(each).armed() == cut);
+    return shards.stream().allMatch(each -> each.number() == number && each.times().armed() == cut);
   }
 
-  /** Outlasts a shard's change of leader, or a node that has yet to hear of the format. */
+  /** Outlasts a shard's change of leader. */
   private List<Reached> askPatiently(List<Reached> shards, IntFunction<Request.OfCut> request)
       throws IOException {
     long end = cluster.millis() + PATIENCE_MILLIS;
@@ -202,7 +184,7 @@ public final class Backup {
     }
   }
 
-  static void requireWhole(List<Reached> shards, long number) throws IOException {
+  private static void requireWhole(List<Reached> shards, long number) throws IOException {
     int end = 0;
     for (Reached shard : shards) {
       if (shard.number() != number || shard.shard() != end) {
@@ -228,7 +210,7 @@ public final class Backup {
       long askedAt = cluster.millis();
       for (Reached shard : cluster.ask(hashes.stream().map(request::apply).toList())) {
         found.put(shard.shard(), shard);
-        clockLeads.add(timesOf(shard).now() - askedAt);
+        clockLeads.add(shard.times().now() - askedAt);
       }
       slowestRoundMillis = Math.max(slowestRoundMillis, cluster.millis() - askedAt);
     }
@@ -251,7 +233,7 @@ public final class Backup {
 
   private void noteSpares(Reached kept) {
     Queue<ShardCut> cuts = new ConcurrentLinkedQueue<>();
-    for (int node : Objects.requireNonNullElse(kept.spares(), List.<Integer>of())) {
+    for (int node : kept.spares()) {
       cuts.add(new ShardCut(kept.number(), kept.shard(), kept.end(), node, 0, List.of()));
     }
     spares.put(kept.shard(), cuts);
@@ -288,9 +270,7 @@ public final class Backup {
     try {
       return awaitSaved(leader.node(), leader.shard(), leader.number());
     } catch (IOException lost) {
-      if (lost instanceof InterruptedIOException
-          || leader.spares() == null
-          || leader.spares().isEmpty()) {
+      if (lost instanceof InterruptedIOException || leader.spares().isEmpty()) {
         throw lost;
       }
       return spareOf(leader.shard(), leader.number());

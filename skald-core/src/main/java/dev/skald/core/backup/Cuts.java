@@ -15,7 +15,7 @@ import java.util.OptionalLong;
 /**
  * A leader's part in cutting all shards consistently, by Lai and Yang's algorithm.
  *
- * <p>A cut is named by the time at which it is due, in epoch milliseconds; format 5 counts them
+ * <p>A cut is named by the time at which it is due, in epoch milliseconds; format 5 counted them
  * instead. A shard's cut is its state after the first batch that records that name or a later one.
  * Every parcel and receipt is stamped with the last cut before what it tells of, and a shard that
  * has not reached that cut ends a batch with it before it takes the frame in. So no shard's cut

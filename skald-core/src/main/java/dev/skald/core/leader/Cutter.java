@@ -10,10 +10,8 @@ import dev.skald.core.request.Response;
 import dev.skald.core.routing.RequestFrames;
 import dev.skald.core.state.Placement;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.Format;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,31 +25,17 @@ final class Cutter {
 
   private final Context context;
   private final Cuts cuts;
-  private final CutHold hold;
   private final List<RequestFrames.Caller> unanswered = new ArrayList<>();
-  private LongConsumer keep = number -> {};
   private @Nullable ScheduledCut scheduled;
   private Topology admitted;
-
-  /** In format 5, the backup whose cut is in the sealed batch, or 0. */
-  private long toKeep;
 
   Cutter(Context context) {
     this.context = context;
     cuts = context.cuts;
-    hold = new CutHold(context);
     scheduled = ScheduledCut.in(context.rows);
     beginWait(); // The last leader may have been waiting.
     admitted = context.env.clusterMap().founding();
     followMap();
-  }
-
-  /**
-   * In format 5, {@code listener} gets a backup's number while the committed state is exactly its
-   * cut.
-   */
-  void onCutToKeep(LongConsumer listener) {
-    keep = listener;
   }
 
   /**
@@ -106,10 +90,8 @@ final class Cutter {
       }
       case Request.Cut cut -> {
         cuts.reach(cut.number());
-        hold.answerCut(answer(caller, reached(backups(), keeperOf(cut.number()))));
+        context.afterCommit(answer(caller, reached(backups(), keeperOf(cut.number()))));
       }
-      case Request.Hold order ->
-          hold.hold(order.number(), number -> answer(caller, reached(number, here())));
     }
   }
 
@@ -133,14 +115,10 @@ final class Cutter {
   }
 
   private Backup.Reached reached(long number, ScheduledCut.Keeper at) {
-    Backup.Times times = null;
-    List<Integer> spares = null;
-    if (context.rows.writes(Format.V6)) {
-      context.time.readClocks();
-      long due = scheduled == null ? 0 : scheduled.cut();
-      times = new Backup.Times(context.time.date(), cuts.latest(), due);
-      spares = at.nodes().subList(1, at.nodes().size());
-    }
+    context.time.readClocks();
+    long due = scheduled == null ? 0 : scheduled.cut();
+    Backup.Times times = new Backup.Times(context.time.date(), cuts.latest(), due);
+    List<Integer> spares = at.nodes().subList(1, at.nodes().size());
     return new Backup.Reached(number, at.shard(), at.end(), at.nodes().getFirst(), times, spares);
   }
 
@@ -149,16 +127,6 @@ final class Cutter {
       unanswered.remove(caller);
       caller.answer(context.loop, List.of(Response.ok(Json.write(reached))));
     };
-  }
-
-  /** Whether a hand-over now would spoil a backup's attempt. */
-  boolean expectsHold() {
-    return hold.expecting();
-  }
-
-  /** Whether the open batch must not be sealed yet. */
-  boolean holding() {
-    return hold.holding() || context.cutWait.holdsCommits();
   }
 
   /** Whether the open batch ends in a backup's cut that is worth a short wait for the store. */
@@ -176,30 +144,14 @@ final class Cutter {
   byte[] seal(Supplier<byte[]> sealer) {
     if (cuts.latest() > cuts.latestSealed()) {
       beginWait();
-      if (hold.armed()) {
-        toKeep = cuts.latest();
-      } else if (scheduled != null && endsInBackup()) {
+      if (scheduled != null && endsInBackup()) {
         scheduled =
             new ScheduledCut(scheduled.number(), scheduled.cut(), here()).putIn(context.rows);
       }
     }
     byte[] batch = sealer.get();
     cuts.sealed();
-    hold.sealed();
     return batch;
-  }
-
-  void committed() {
-    cuts.committed();
-    if (toKeep != 0) {
-      keep.accept(toKeep);
-      toKeep = 0;
-    }
-    hold.committed();
-  }
-
-  void tick() {
-    hold.tick();
   }
 
   void close() {

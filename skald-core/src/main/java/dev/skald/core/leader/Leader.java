@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -361,16 +360,6 @@ public final class Leader {
     return anyReady(tasks);
   }
 
-  /** Whether a hand-over now would spoil a backup's attempt. */
-  public boolean expectsCut() {
-    return cutter.expectsHold();
-  }
-
-  /** See {@link Cutter#onCutToKeep}. */
-  public void onCutToKeep(LongConsumer listener) {
-    cutter.onCutToKeep(listener);
-  }
-
   /** See {@link Cutter#needsStore}. */
   public boolean cutNeedsStore() {
     return cutter.needsStore();
@@ -378,7 +367,7 @@ public final class Leader {
 
   /** Whether nothing more may be committed or answered yet, because of a cut. */
   public boolean waitsAfterCut() {
-    return cutter.holding();
+    return context.cutWait.holdsCommits();
   }
 
   /**
@@ -427,14 +416,13 @@ public final class Leader {
 
   public void committed() {
     context.committed();
-    cutter.committed();
+    context.cuts.committed();
     committedOutputs = awaitingCommit;
   }
 
   public void tick() {
     context.batch.tick();
     context.rows.resizeCache(context.env.shares().cacheBytes());
-    cutter.tick();
     context.noteRetention();
     context.noteRunning();
     context.noteResidentWork();

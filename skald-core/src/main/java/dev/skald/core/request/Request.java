@@ -599,12 +599,6 @@ public sealed interface Request {
   record Arm(int hash, long number, long cut) implements OfCut {}
 
   /**
-   * For format 5. With 0, has the shard stand still after its next cut. With that cut's number,
-   * lets it go on.
-   */
-  record Hold(int hash, long number) implements OfCut {}
-
-  /**
    * Lets a restored shard make outside calls, and gives {@code {"released", "changed", "end"}} with
    * its gauges of the recovery.
    *

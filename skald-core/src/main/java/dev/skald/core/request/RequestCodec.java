@@ -113,7 +113,6 @@ public final class RequestCodec {
       case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
       case Request.Arm r ->
           out.u8(Tag.ARM.ordinal()).i32(r.hash()).varint(r.number()).varint(r.cut());
-      case Request.Hold r -> out.u8(Tag.HOLD.ordinal()).i32(r.hash()).varint(r.number());
       case Request.ReleaseCalls r when r.sameCourse() ->
           out.u8(Tag.SAME_COURSE.ordinal()).i32(r.hash()).bool(r.despiteChanges());
       case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
@@ -161,7 +160,7 @@ public final class RequestCodec {
           new Request.OpenEvent(
               in.string(), in.string(), in.list(Input::string), Itinerary.read(in), in.varint());
       case SETTLE_OFFER -> new Request.SettleOffer(in.i32(), Offer.read(in), in.bool());
-      case RETIRED -> throw new MalformedException("that request is no longer sent");
+      case HOLD, RETIRED -> throw new MalformedException("that request is no longer sent");
       case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());
       case DISMISS -> new Request.Dismiss(Address.read(in), in.string());
       case PURGE -> new Request.Purge(Address.read(in), in.string());
@@ -179,7 +178,6 @@ public final class RequestCodec {
       case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
       case CUT -> new Request.Cut(in.i32(), in.varlong());
       case ARM -> new Request.Arm(in.i32(), in.varlong(), in.varlong());
-      case HOLD -> new Request.Hold(in.i32(), in.varlong());
       case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32(), false);
       case SAME_COURSE -> new Request.ReleaseCalls(in.i32(), true, in.bool());
       case END_RECOVERY -> new Request.EndRecovery(in.i32(), in.varint(), in.bool());

@@ -63,13 +63,8 @@ public final class RetainedCut {
   }
 
   /** {@code state} must be exactly that of the cut. */
-  void take(
-      long cut,
-      int shard,
-      int end,
-      @Nullable Mark mark,
-      CommittedState state,
-      CheckpointPolicy checkpoints) {
+  private void take(
+      long cut, int shard, int end, Mark mark, CommittedState state, CheckpointPolicy checkpoints) {
     discard();
     if (!checkpoints.saveNow()) {
       return;

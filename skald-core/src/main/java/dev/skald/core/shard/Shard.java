@@ -441,10 +441,6 @@ final class Shard implements Replica.Owner {
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
     Leader leader = new Leader(context, unreadableWork);
     leader.await(awaited);
-    leader.onCutToKeep(
-        number ->
-            retainedCut.take(
-                number, context.shard.id(), context.shard.end(), null, state, checkpoints));
     hungCode.forEach(leader::quarantine);
     return new Speculation(
         leader,
@@ -654,8 +650,7 @@ final class Shard implements Replica.Owner {
   private int chooseSuccessor(Willingness willingness) {
     Willingness own = storeIsFailing() ? Willingness.LEAVING : willingness;
     Speculation current = speculation();
-    boolean stays = own != Willingness.LEAVING && current != null && current.leader().expectsCut();
-    int successor = stays ? Replica.NOBODY : placement.successor(spec, replica, own);
+    int successor = placement.successor(spec, replica, own);
     // A leader that runs no turns could not record its calls' answers.
     if (successor == Replica.NOBODY || current == null || checkpoints.backlogged()) {
       return successor;

@@ -60,7 +60,6 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
     routes.add(GET, "v1/admin/founding", ADMIN, in -> directory("founding", ""));
     routes.add(POST, "v1/admin/cuts/*/*", ADMIN, in -> ask(core, BackupRoutes.reach(in)));
     routes.add(POST, "v1/admin/arms/*/*", ADMIN, in -> ask(core, BackupRoutes.arm(in)));
-    routes.add(POST, "v1/admin/holds/*/*", ADMIN, in -> ask(core, BackupRoutes.hold(in)));
     routes.add(GET, "v1/admin/cuts/*/*", ADMIN, in -> later(loop, backups.describe(in)));
     routes.add(GET, "v1/admin/cuts/*/*/*", ADMIN, in -> later(loop, backups.read(in)));
     routes.add(POST, "v1/admin/cuts/*/*/release", ADMIN, in -> later(loop, backups.release(in)));

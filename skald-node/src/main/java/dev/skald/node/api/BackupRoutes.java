@@ -35,10 +35,6 @@ final class BackupRoutes {
     return new Request.Arm(shard(in), cut(in), number(in.parameter("cut"), LATEST_CUT));
   }
 
-  static Request hold(Incoming in) throws Rejection {
-    return new Request.Hold(shard(in), cut(in));
-  }
-
   static Request releaseCalls(Incoming in) throws Rejection {
     return new Request.ReleaseCalls(
         (int) number(in.segment(3), Topology.HASHES - 1),

@@ -17,13 +17,16 @@ class KeptCutTest {
   private static final class OneShard implements Backup.Cluster {
     final Semaphore asked = new Semaphore(0);
     private long latest;
+    private long armed;
 
     @Override
     public List<Backup.Reached> ask(List<Request.OfCut> requests) {
-      if (requests.getFirst() instanceof Request.Cut cut) {
-        latest = Math.max(latest, cut.number());
+      if (requests.getFirst() instanceof Request.Arm arm) {
+        latest = arm.number();
+        armed = arm.cut();
       }
-      return List.of(new Backup.Reached(latest, 0, Topology.HASHES, 0, null, null));
+      Backup.Times times = new Backup.Times(0, 0, armed);
+      return List.of(new Backup.Reached(latest, 0, Topology.HASHES, 0, times, List.of()));
     }
 
     @Override
