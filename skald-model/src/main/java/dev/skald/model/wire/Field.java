@@ -61,6 +61,15 @@ public enum Field {
   /** On a feed's cursor: the time from which it was asked to begin. */
   FEED_SINCE(101),
 
+  /** On how far a shard is archived: a hash of the place that the archive is in. */
+  ARCHIVE_DESTINATION(102),
+
+  /** On a segment's link, with no value: its cut may not keep clients' writes in order. */
+  CUT_IN_DOUBT(103),
+
+  /** On a backup's request to arm a shard: when to cut, by its leader's monotonic clock. */
+  CUT_WINDOW(104),
+
   /** On no encoding. Tests of {@link Fields} use it. */
   SECOND_PROBE(127);
 
