@@ -5,6 +5,7 @@ import dev.skald.core.request.Request;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Alarm;
+import dev.skald.simulation.lab.Metronome;
 import dev.skald.testkit.cluster.Timeline;
 import java.util.List;
 
@@ -29,6 +30,9 @@ public final class AlarmLoad implements Load {
   public void act() {
     String alarm = dice.pick(alarms);
     String name = dice.pick(names);
+    if (dice.chance(0.2)) {
+      client.persist(client.call("metronome", alarm, wind(name)));
+    }
     Event<Alarm> message = message(name);
     client.persist(client.call("alarm", alarm, message));
     if (message instanceof Alarm.Once once && dice.chance(0.5)) {
@@ -38,6 +42,12 @@ public final class AlarmLoad implements Load {
         client.later(delay, () -> client.persist(renewal(alarm, name)));
       }
     }
+  }
+
+  private Metronome.Wind wind(String name) {
+    long at = time.trueMillis() + dice.between(-2000, 500);
+    Metronome.Retime retime = new Metronome.Retime(dice.between(5, 200), dice.flaw());
+    return new Metronome.Wind(name, dice.between(5, 200), at, retime);
   }
 
   /** By a client, an event, or a saga's step and its undo. */
@@ -78,6 +88,10 @@ public final class AlarmLoad implements Load {
       Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(
           alarm.wrong().isEmpty() && alarm.armed().isEmpty(),
           () -> "alarm/" + key + " is " + alarm);
+      Metronome metronome = client.state("metronome", key, Metronome.class);
+      Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(
+          metronome.wrong().isEmpty() && metronome.beatsLeft() == 0,
+          () -> "metronome/" + key + " is " + metronome);
     }
   }
 }

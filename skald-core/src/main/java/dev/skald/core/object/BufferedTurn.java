@@ -244,12 +244,25 @@ final class BufferedTurn implements Turn<Object> {
     if (given instanceof Recurrence.Cron cron && !cron.equals(recurrence)) {
       schedule = schedule.drawnFrom(cron.expression());
     }
-    Schedule backdated =
-        isFiring()
-            ? withEpoch(
-                schedule.forOccurrence(recurrence, Occurrences.first(recurrence, actsAt()), now))
-            : null;
-    add(new TurnEffect.SetSchedule(name, withEpoch(schedule), backdated), name);
+    add(new TurnEffect.SetSchedule(name, withEpoch(schedule), recurrence), name);
+  }
+
+  /**
+   * The schedule that replaces {@code stored}. If that is due, a late firing's recurrence takes
+   * over where it has got to, so that no period is skipped and none comes twice.
+   */
+  @Nullable Schedule replacing(@Nullable Schedule stored, TurnEffect.SetSchedule set) {
+    Recurrence recurrence = set.recurrence();
+    Schedule given = set.schedule();
+    if (!isFiring()
+        || given == null
+        || recurrence == null
+        || stored == null
+        || stored.occurrence() > now) {
+      return given;
+    }
+    long first = Occurrences.next(recurrence, stored.spentUntil(actsAt()));
+    return withEpoch(given.forOccurrence(recurrence, first, now));
   }
 
   private Schedule newSchedule(

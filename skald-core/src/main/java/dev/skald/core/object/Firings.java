@@ -214,7 +214,7 @@ final class Firings {
         }
       }
       Turns.Done done = runHandler(object, schedule, recurrence, occurrence);
-      Due owed = order.firstOwed(object, done.turn(), timer);
+      Due owed = order.firstOwed(object, done.turn(), due);
       if (owed != null) {
         order.noteYield(due, owed);
         return new Result.Replaces(owed);

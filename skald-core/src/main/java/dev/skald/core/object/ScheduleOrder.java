@@ -97,23 +97,27 @@ final class ScheduleOrder {
    *
    * @param firing the schedule that began the turn, if one did
    */
-  @Nullable Due firstOwed(ObjectRow object, BufferedTurn turn, @Nullable Timer firing) {
+  @Nullable Due firstOwed(ObjectRow object, BufferedTurn turn, @Nullable Due firing) {
     if (object.life == 0 || turn.deletes() || turn.effects().isEmpty()) {
       return null;
     }
+    long actsAt = actsAt(turn, firing);
     Due first = null;
     Set<String> cancelled = null;
     for (TurnEffect effect : turn.effects()) {
       if (effect instanceof TurnEffect.SetSchedule set && set.schedule() != null) {
         Timer timer = new Timer(object.address, object.life, set.name());
-        Schedule stored = timer.equals(firing) ? null : schedules.get(timer);
+        Schedule stored =
+            firing != null && timer.equals(firing.timer()) ? null : schedules.get(timer);
         if (stored != null
-            && stored.occurrence() <= turn.actsAt()
+            && stored.occurrence() <= actsAt
             && (first == null || stored.occurrence() < first.occurrence())) {
           cancelled = cancelled == null ? cancelledBy(turn) : cancelled;
           Due due = new Due(timer, stored);
           boolean waitsForTurn =
-              firing != null ? hasYielded(due, firing) : turn.isUndo() && isTimeOutInWait(due);
+              firing != null
+                  ? hasYielded(due, firing.timer())
+                  : turn.isUndo() && isTimeOutInWait(due);
           if (!cancelled.contains(set.name()) && !waitsForTurn) {
             first = due;
           }
@@ -121,6 +125,13 @@ final class ScheduleOrder {
       }
     }
     return first;
+  }
+
+  /** A firing that later ones may pass has lost its place, and so acts at the present. */
+  private long actsAt(BufferedTurn turn, @Nullable Due firing) {
+    return firing == null || holdsLaterOnes(firing)
+        ? turn.actsAt()
+        : Math.max(turn.actsAt(), context.passed());
   }
 
   private static Set<String> cancelledBy(BufferedTurn turn) {

@@ -1,5 +1,6 @@
 package dev.skald.core.object;
 
+import dev.skald.api.Recurrence;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
 import dev.skald.core.object.schedule.Schedule;
@@ -23,9 +24,9 @@ sealed interface TurnEffect {
   /**
    * Sets a schedule, or with null cancels it.
    *
-   * @param backdated a firing's recurrence, counted from its due time instead of the present
+   * @param recurrence that of the schedule, or null for a single time
    */
-  record SetSchedule(String name, @Nullable Schedule schedule, @Nullable Schedule backdated)
+  record SetSchedule(String name, @Nullable Schedule schedule, @Nullable Recurrence recurrence)
       implements TurnEffect {}
 
   /** Sets an entry of a collection, or with null removes it. */

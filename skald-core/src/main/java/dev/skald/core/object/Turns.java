@@ -280,10 +280,7 @@ final class Turns {
         ScheduleBook.Timer timer = new ScheduleBook.Timer(object.address, object.life, set.name());
         Schedule stored = hadAny ? schedules.get(timer) : null;
         object.hasOneSchedule &= stored != null;
-        // A late firing must not skip the times that lie between its own and the present.
-        boolean backdates =
-            set.backdated() != null && stored != null && stored.occurrence() <= turn.time();
-        schedules.set(timer, stored, backdates ? set.backdated() : set.schedule(), turn.actsAt());
+        schedules.set(timer, stored, turn.replacing(stored, set), turn.actsAt());
       }
       case TurnEffect.SetEntry set -> {
         beginLife(object);

@@ -31,6 +31,21 @@ public final class Occurrences {
     };
   }
 
+  /** The occurrence before that one, or {@code least} if that is later. */
+  static long previous(Recurrence recurrence, long occurrence, long least) {
+    long low = least;
+    long high = next(recurrence, least) >= occurrence ? least : occurrence;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (next(recurrence, middle) >= occurrence) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
   /** The first occurrence of a schedule that is set at {@code now}. */
   public static long first(Recurrence recurrence, long now) {
     long first = next(recurrence, now);

@@ -266,6 +266,18 @@ public record Schedule(
     return failures == 0 && due > occurrence;
   }
 
+  /** A time, no sooner than {@code least}, after which none of its occurrences has fired. */
+  public long spentUntil(long least) {
+    try {
+      Recurrence recurrence = recurrence();
+      return recurrence == null
+          ? Math.max(least, occurrence - 1)
+          : Occurrences.previous(recurrence, occurrence, least);
+    } catch (Failure unknownRule) {
+      return Math.max(least, occurrence - 1);
+    }
+  }
+
   /** What is left once that occurrence has fired, if anything. */
   public @Nullable Schedule after(Recurrence recurrence, long fired, long passed) {
     long next = Occurrences.next(recurrence, fired);
