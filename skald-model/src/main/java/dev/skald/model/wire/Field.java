@@ -16,25 +16,25 @@ public enum Field {
   // 1 to 19: objects, schedules and their turns.
 
   /** On an index's entry: what it adds to its term's sum. It then also counts. */
-  INDEX_AMOUNT(18),
+  INDEX_AMOUNT(18, Format.V6),
 
   /** On the terms that an owner has posted: the rank and the amount of each. */
-  INDEX_TERMS(19),
+  INDEX_TERMS(19, Format.V6),
 
   // 20 to 39: sagas.
 
   // 40 to 59: outside calls.
 
   /** On a call's trail: a hash of the account that its blocking call was made under. */
-  BLOCKING_ACCOUNT(40),
+  BLOCKING_ACCOUNT(40, Format.V6),
 
   /** On a node's account of permits: those whose attempts had arrived by its last report. */
-  PERMITS_ARRIVED(45),
+  PERMITS_ARRIVED(45, Format.V6),
 
   // 60 to 79: requests, answers and webhooks.
 
   /** On the answer that a replica does not lead: for how many milliseconds it has known of none. */
-  LEADERLESS(61),
+  LEADERLESS(61, Format.V6),
 
   /** On a feed's cursor: how many of its type's entries in its batch have been read. Format 7. */
   FEED_WITHIN(62),
@@ -42,24 +42,24 @@ public enum Field {
   // 80 to 99: replication, channels and the directory.
 
   /** On a node, with no value: it is a router. */
-  ROUTER(80),
+  ROUTER(80, Format.V6),
 
   /** On an exclusion in a group of five: the members that are out besides the one that it names. */
-  ALSO_OUT(90),
+  ALSO_OUT(90, Format.V6),
 
   /** On a node: its zone's place among those in which leaders are at home. */
-  HOME(91),
+  HOME(91, Format.V6),
 
   /** On a node: what the directory has done about its being too slow for its load. */
-  RELIEF(92),
+  RELIEF(92, Format.V6),
 
   // 100 to 119: backups and recovery.
 
   /** On a shard's account: the cut that its last split came after. */
-  SPLIT_CUT(100),
+  SPLIT_CUT(100, Format.V6),
 
   /** On a feed's cursor: the time from which it was asked to begin. */
-  FEED_SINCE(101),
+  FEED_SINCE(101, Format.V6),
 
   /** On how far a shard is archived: a hash of the place that the archive is in. */
   ARCHIVE_DESTINATION(102),
@@ -79,8 +79,17 @@ public enum Field {
 
   final int tag;
 
+  /** The format that added it. */
+  final int format;
+
+  /** A field of the format that has yet to be released. */
   Field(int tag) {
+    this(tag, Format.newest());
+  }
+
+  Field(int tag, int format) {
     this.tag = tag;
+    this.format = format;
   }
 
   static Field withTag(int tag) {

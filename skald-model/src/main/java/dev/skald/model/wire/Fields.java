@@ -86,14 +86,21 @@ public final class Fields {
     return number == null ? 0 : number;
   }
 
-  /** Lets the simulation show that no field is written while a node could not read it. */
+  /**
+   * Counts the newest format's fields, so that the simulation can show that none is written too
+   * soon.
+   */
   public static long writtenByThisThread() {
     return WRITTEN.get()[0];
   }
 
   void writeTo(Output out) {
     if (!values.isEmpty()) {
-      WRITTEN.get()[0]++;
+      for (Field field : values.keySet()) {
+        if (field.format == Format.newest()) {
+          WRITTEN.get()[0]++;
+        }
+      }
       out.u8(MARK_FIRST).u8(MARK_SECOND).varint(values.size());
       values.forEach((field, value) -> out.varint(field.tag).bytes(value));
     }
