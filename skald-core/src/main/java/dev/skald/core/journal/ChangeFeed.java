@@ -2,6 +2,7 @@ package dev.skald.core.journal;
 
 import dev.skald.core.context.BatchContext;
 import dev.skald.core.context.PageTimer;
+import dev.skald.core.request.AnswerGuard;
 import dev.skald.core.request.FeedCursor;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
@@ -9,6 +10,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import java.time.Duration;
@@ -23,10 +25,18 @@ import org.jspecify.annotations.Nullable;
  * FeedCursor}.
  */
 public final class ChangeFeed {
-  /** A page stops at the end of the batch in which it reaches one of these, or any other limit. */
+  /**
+   * A page stops at the end of the batch in which it reaches one of these, or its reader's limit.
+   */
   private static final int BATCHES_EXAMINED = 256;
 
   private static final int BYTES_EXAMINED = 512 << 10;
+
+  /**
+   * It stops within a batch once it has shown this much, or its time has run out. Entries are shown
+   * in this build's form, so what is stored bounds neither.
+   */
+  private static final int BYTES_SHOWN = 4 << 20;
 
   /** One entry of the feed. */
   public static final class Change {
@@ -88,64 +98,134 @@ public final class ChangeFeed {
     long open = context.rows.batch();
     boolean starting = cursor.batch() == FeedCursor.NOW;
     long batch = starting ? open : cursor.batch();
-    long time = starting ? context.passed() : cursor.time();
-
-    // A fast clock may have dated unmarked entries ahead, so they say nothing of later ones' age.
-    long firstTrulyDated = journal.provenance.firstMarkedBatch();
-
-    List<Integer> retentions = journal.retentionsInUse();
-    List<JsonObject> entries = new ArrayList<>();
     long stop = asked.batch() == FeedCursor.NOW ? batch : Math.min(open, batch + BATCHES_EXAMINED);
-    long since = cursor.since();
-    PageTimer timer = new PageTimer(context.loop);
-    int bytes = 0;
-    for (;
-        batch < stop && entries.size() < limit && bytes < BYTES_EXAMINED && !timer.ranOut();
-        batch++) {
-      for (int seconds : retentions) {
-        Block block = journal.load(seconds, batch);
-        if (block == null) {
-          continue;
-        }
-        bytes += block.weight();
-        for (int offset = block.start(); offset < block.weight(); ) {
-          StoredEntry stored = block.read(offset);
-          offset = stored.end();
-          if (batch >= firstTrulyDated) {
-            time = Math.max(time, Math.min(stored.time(), context.passed()));
-          }
-          Address object = stored.object();
-          if (object != null
-              && object.hash() >= cursor.from()
-              && object.hash() < end
-              && object.type().equals(type)) {
-            Change change = new Change(object, stored);
-            if (since == 0 || view.timeOf(change) >= since) {
-              since = 0; // An object's later entries must follow, however they are dated.
-              entries.add(view.of(change));
-            }
-          }
-        }
-      }
+    Page page = new Page(type, cursor, end, view);
+    while (batch < stop && page.takesAnotherBatch(limit) && page.read(batch)) {
+      batch++;
     }
-    if (batch == open && retentions.stream().allMatch(each -> journal.load(each, open) == null)) {
-      time = context.passed();
-    }
+    boolean nothingUnread =
+        batch == open
+            && page.retentions.stream().allMatch(each -> journal.load(each, open) == null);
+    long time = nothingUnread ? context.passed() : page.time;
 
     long unreadKept = batch < open ? kept : retention.toMillis();
-    long mark = journal.provenance.markBefore(batch);
+    long mark = journal.provenance.markBefore(firstUntouched(batch, page.within));
     List<String> next = new ArrayList<>();
     next.add(
-        new FeedCursor(cursor.from(), end, batch, time, unreadKept, history, mark, since).encode());
+        new FeedCursor(
+                cursor.from(), end, batch, page.within, time, unreadKept, history, mark, page.since)
+            .encode());
     if (end < cursor.to()) { // The shard has split, and the upper half needs a cursor of its own.
       next.add(asked.startingAt(end).encode());
     }
     return Response.ok(
         new JsonObject()
-            .array("entries", entries)
+            .array("entries", page.entries)
             .json("next", Json.write(next))
             .json("caughtUp", Json.write(batch == open && next.size() == 1))
             .toBytes());
+  }
+
+  private static long firstUntouched(long batch, long within) {
+    return within == 0 ? batch : batch + 1;
+  }
+
+  /** The entries of one answer, and how far they take a cursor. */
+  private final class Page {
+    final List<JsonObject> entries = new ArrayList<>();
+    final List<Integer> retentions = journal.retentionsInUse();
+    long within;
+    long time;
+    long since;
+
+    private final String type;
+    private final int from;
+    private final int end;
+    private final View view;
+    private final PageTimer timer = new PageTimer(context.loop);
+
+    /**
+     * A fast clock may have dated unmarked entries ahead, so they say nothing of later ones' age.
+     */
+    private final long firstTrulyDated = journal.provenance.firstMarkedBatch();
+
+    private int examinedBytes;
+    private int shownBytes;
+
+    Page(String type, FeedCursor cursor, int end, View view) {
+      this.type = type;
+      this.end = end;
+      this.view = view;
+      from = cursor.from();
+      since = cursor.since();
+      boolean starting = cursor.batch() == FeedCursor.NOW;
+      within = starting ? 0 : cursor.within();
+      time = starting ? context.passed() : cursor.time();
+    }
+
+    boolean takesAnotherBatch(int limit) {
+      return entries.size() < limit && examinedBytes < BYTES_EXAMINED && !isFull();
+    }
+
+    private boolean isFull() {
+      return shownBytes >= BYTES_SHOWN || timer.ranOut();
+    }
+
+    /** Reads on in that batch, and says whether it has come to its end. */
+    boolean read(long batch) throws Failure {
+      long latest = time;
+      long ofType = 0;
+      for (int seconds : retentions) {
+        Block block = journal.load(seconds, batch);
+        if (block == null) {
+          continue;
+        }
+        examinedBytes += block.weight();
+        for (int offset = block.start(); offset < block.weight(); ) {
+          StoredEntry stored = block.read(offset);
+          offset = stored.end();
+          latest = Math.max(latest, Math.min(stored.time(), context.passed()));
+          Address object = stored.object();
+          if (object != null && object.type().equals(type) && ++ofType > within) {
+            if (!take(object, stored)) {
+              return false;
+            }
+            within = ofType;
+          }
+        }
+      }
+      within = 0;
+      time = batch >= firstTrulyDated ? latest : time;
+      return true;
+    }
+
+    /** Gives false if the entry must be left for the next page. */
+    private boolean take(Address object, StoredEntry stored) throws Failure {
+      if (object.hash() < from || object.hash() >= end) {
+        return true;
+      }
+      Change change = new Change(object, stored);
+      if (since != 0 && view.timeOf(change) < since) {
+        return true;
+      }
+      if (!context.rows.writes(Format.V7)) {
+        requireRoomForWholeBatch();
+      } else if (!entries.isEmpty() && isFull()) {
+        return false;
+      }
+      since = 0; // An object's later entries must follow, however they are dated.
+      entries.add(view.of(change));
+      shownBytes += entries.getLast().size();
+      return true;
+    }
+
+    /** A node of format 6 could not read a cursor that lies within a batch. */
+    private void requireRoomForWholeBatch() throws Failure {
+      if (shownBytes > AnswerGuard.MAX_VALUE_BYTES) {
+        throw Failure.duringDeploy(
+            "the feed's next entries are so large that they must wait until every node has been upgraded");
+      }
+    }
   }
 
   /** Gives a cursor that only names a time its batch, and any other cursor unchanged. */
@@ -169,7 +249,7 @@ public final class ChangeFeed {
     long time = Math.min(cursor.since(), context.passed());
     long mark = journal.provenance.markBefore(batch);
     return new FeedCursor(
-        cursor.from(), cursor.to(), batch, time, kept, history, mark, cursor.since());
+        cursor.from(), cursor.to(), batch, 0, time, kept, history, mark, cursor.since());
   }
 
   public static FeedCursor decode(String text) throws Failure {
@@ -192,8 +272,9 @@ public final class ChangeFeed {
       throw new Failure(
           ResultCode.GONE, "the entries after this cursor may have expired; export again");
     }
-    if (cursor.batch() > context.rows.batch()
-        || cursor.mark() != journal.provenance.markBefore(cursor.batch())) {
+    long untouched = firstUntouched(cursor.batch(), cursor.within());
+    if (untouched > context.rows.batch()
+        || cursor.mark() != journal.provenance.markBefore(untouched)) {
       throw new Failure(
           ResultCode.GONE,
           "the cursor has read changes that this cluster does not have, as after assume-lost;"

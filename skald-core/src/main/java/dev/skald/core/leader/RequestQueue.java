@@ -3,6 +3,7 @@ package dev.skald.core.leader;
 import dev.skald.core.context.Context;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.object.ObjectEngine;
+import dev.skald.core.request.AnswerGuard;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -104,7 +105,8 @@ final class RequestQueue {
       return any;
     }
 
-    void answer(int position, Response response) {
+    void answer(int position, Response made) {
+      Response response = AnswerGuard.fitted(requests.get(position), made, answerBytes);
       responses[position] = response;
       answerBytes += response.body().length;
       context.batch.addAnswer(response.body().length);
@@ -420,7 +422,7 @@ final class RequestQueue {
     }
   }
 
-  /** A request that meets an unreadable row fails by itself, if it has changed nothing. */
+  /** A request that meets an unreadable row or a bug fails by itself, if it has changed nothing. */
   private void dispatch(Group group, int position, @Nullable Address address) throws Failure {
     Request request = group.requests.get(position);
     try {
@@ -434,6 +436,11 @@ final class RequestQueue {
         throw unreadable;
       }
       throw new Failure(ResultCode.FAILED, "it needs a row that can't be read");
+    } catch (RuntimeException bug) {
+      if (request.writes() || group.responses[position] != null) {
+        throw bug;
+      }
+      group.answer(position, AnswerGuard.failed(bug));
     }
   }
 

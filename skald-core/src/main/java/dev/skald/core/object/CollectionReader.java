@@ -96,7 +96,7 @@ final class CollectionReader {
     Codec<Object> codec = context.catalog.codecOf(declared);
     try {
       return entry.json(
-          "value", context.user.read(object.address, () -> codec.write(codec.fromStore(stored))));
+          "value", context.user.show(object.address, () -> codec.write(codec.fromStore(stored))));
     } catch (Failure unreadable) {
       return entry.text("error", unreadable.reason());
     }

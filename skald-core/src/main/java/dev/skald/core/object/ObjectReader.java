@@ -63,7 +63,7 @@ public final class ObjectReader implements Owners {
   }
 
   private byte[] show(ObjectModel model, Address object, int version, byte[] state) throws Failure {
-    return context.user.read(object, () -> model.show(model.read(version, state)));
+    return context.user.show(object, () -> model.show(model.read(version, state)));
   }
 
   public Response find(Search.Objects search, String cursor, int limit) throws Failure {

@@ -14,16 +14,19 @@ import dev.skald.model.wire.Output;
  * parent is also a place in each half.
  *
  * @param batch the first batch that has not been read, or {@link #NOW}
+ * @param within how many of the type's entries in that batch have been read, whatever their hashes
  * @param time no unread entry is older than this
  * @param retentionMillis how long entries were being kept when the cursor was made
  * @param history whose batches these are, since a restored cluster uses the numbers again
- * @param mark that of the leadership which wrote the last batch read, or 0 if it recorded none
+ * @param mark that of the leadership which wrote the last batch read or begun, or 0 if it recorded
+ *     none
  * @param since entries that are dated before this are passed over, until one has been read. Or 0.
  */
 public record FeedCursor(
     int from,
     int to,
     long batch,
+    long within,
     long time,
     long retentionMillis,
     long history,
@@ -38,18 +41,20 @@ public record FeedCursor(
 
   /** At that time in epoch milliseconds, or with 0, at the present. */
   public static FeedCursor at(int from, int to, long since) {
-    return new FeedCursor(from, to, NOW, 0, 0, 0, 0, since);
+    return new FeedCursor(from, to, NOW, 0, 0, 0, 0, 0, since);
   }
 
   /** Throws MalformedException unless {@link #encode} could have given this. */
   public static FeedCursor decode(String text) {
     Input in = new Input(Cursors.decode(text));
-    long since = in.fields().number(Field.FEED_SINCE);
+    Fields fields = in.fields();
+    long since = fields.number(Field.FEED_SINCE);
     FeedCursor cursor =
         new FeedCursor(
             in.varint(),
             in.varint(),
             in.varlong(),
+            fields.number(Field.FEED_WITHIN),
             in.varlong(),
             in.varlong(),
             in.i64(),
@@ -58,14 +63,16 @@ public record FeedCursor(
     if (in.remaining() > 0
         || cursor.from >= cursor.to
         || cursor.to > Topology.HASHES
-        || (cursor.batch | cursor.time | cursor.retentionMillis | since) < 0) {
+        || (cursor.batch | cursor.within | cursor.time | cursor.retentionMillis | since) < 0) {
       throw new MalformedException("not a feed's cursor");
     }
     return cursor;
   }
 
   public String encode() {
-    Output out = new Output(32).fields(Fields.NONE.with(Field.FEED_SINCE, since));
+    Output out =
+        new Output(32)
+            .fields(Fields.NONE.with(Field.FEED_WITHIN, within).with(Field.FEED_SINCE, since));
     out.varint(from).varint(to).varint(batch).varint(time);
     out.varint(retentionMillis).i64(history);
     return Cursors.encode((mark == 0 ? out : out.i64(mark)).toBytes());
@@ -73,6 +80,6 @@ public record FeedCursor(
 
   /** The same place, for the hashes from {@code hash} on. */
   public FeedCursor startingAt(int hash) {
-    return new FeedCursor(hash, to, batch, time, retentionMillis, history, mark, since);
+    return new FeedCursor(hash, to, batch, within, time, retentionMillis, history, mark, since);
   }
 }

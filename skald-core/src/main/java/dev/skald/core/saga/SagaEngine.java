@@ -17,6 +17,7 @@ import dev.skald.core.index.Postings;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Journal;
 import dev.skald.core.journal.Redactor;
+import dev.skald.core.request.AnswerGuard;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -218,8 +219,13 @@ public final class SagaEngine {
     }
   }
 
+  /** It also answers writes and waiting clients, amid turns that must go on. */
   private Response describe(SagaRow saga, ResultCode ifRunning) {
-    return views.status(saga, ifRunning);
+    try {
+      return views.status(saga, ifRunning);
+    } catch (RuntimeException bug) {
+      return AnswerGuard.failed(bug);
+    }
   }
 
   public Response listRunning(String cursor, int limit) throws Failure {

@@ -4,6 +4,7 @@ import dev.skald.api.Refusal;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Loop;
+import dev.skald.core.request.AnswerGuard;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.scheduler.TimeSlice;
 import dev.skald.core.state.Key;
@@ -427,7 +428,22 @@ public final class UserCode {
     return read(owner, new CodeName(owner.type(), ""), code);
   }
 
-  /** The same, under a name that tells it from the type's other code, such as a plan. */
+  /**
+   * The same, for a stored value's JSON. Names, added fields and migrations may make that far
+   * larger than what is stored.
+   */
+  public byte[] show(Address owner, Supplier<byte[]> code) throws Failure {
+    byte[] json = read(owner, code);
+    if (json.length > AnswerGuard.MAX_VALUE_BYTES) {
+      throw new Failure(
+          ResultCode.TOO_LARGE,
+          "the value has %d bytes as JSON, and only %d can be shown"
+              .formatted(json.length, AnswerGuard.MAX_VALUE_BYTES));
+    }
+    return json;
+  }
+
+  /** As {@link #read}, under a name that tells it from the type's other code, such as a plan. */
   public <T extends @Nullable Object> T read(Address owner, CodeName name, Supplier<T> code)
       throws Failure {
     if (slowCode.hasHungFor(name, owner)) {

@@ -1,5 +1,7 @@
 package dev.skald.core.watch;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.model.json.Json;
@@ -12,8 +14,12 @@ import java.util.HexFormat;
  * halves: a digest of the answer, and one of that and the place. So any leader can compare a
  * version with the present, and none shows a hidden field.
  */
-final class WatchedValue {
+public final class WatchedValue {
   private static final int HALF_BYTES = 8;
+  private static final String VERSION_FIELD = "\"version\":\"";
+
+  /** More than all that {@link #answerAfter} adds to a read. */
+  private static final int TAIL_BYTES = 128;
 
   private final Response read;
   private final long history;
@@ -51,6 +57,18 @@ final class WatchedValue {
     JsonObject answer = JsonObject.of(read.body()).text("version", version);
     boolean skipped = !seen.isEmpty() && !follows(seen);
     return Response.ok((skipped ? answer.json("skipped", Json.write(true)) : answer).toBytes());
+  }
+
+  /** The version at the end of such an answer. The application's value before it is not parsed. */
+  public static String versionIn(byte[] answer) {
+    int length = Math.min(answer.length, TAIL_BYTES);
+    String tail = new String(answer, answer.length - length, length, ISO_8859_1);
+    int field = tail.lastIndexOf(VERSION_FIELD);
+    if (field < 0) {
+      throw new IllegalArgumentException("a watch's answer has no version");
+    }
+    int from = field + VERSION_FIELD.length();
+    return tail.substring(from, tail.indexOf('"', from));
   }
 
   private String versionAt(long turn, String shown) {

@@ -1,6 +1,7 @@
 package dev.skald.core.watch;
 
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.request.AnswerGuard;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -151,6 +152,8 @@ public final class Watchers {
     } catch (UnreadableRowException unreadable) {
       return new View(
           Response.problem(ResultCode.FAILED, "it needs a row that can't be read"), 0, 0);
+    } catch (RuntimeException bug) {
+      return new View(AnswerGuard.failed(bug), 0, 0);
     }
   }
 

@@ -65,7 +65,7 @@ public final class Api implements Router {
 
   public Api(
       Executor loop,
-      Core core,
+      Core unguarded,
       Views views,
       Supplier<Topology> topology,
       Guard guard,
@@ -73,7 +73,7 @@ public final class Api implements Router {
       Watching watching,
       RequestMeters meters) {
     this.loop = loop;
-    this.core = core;
+    core = new GuardedCore(unguarded);
     this.guard = guard;
     this.meters = meters;
     Finding finding = new Finding(core, topology);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.slf4j.LoggerFactory;
 
 /** One loop's way into the core, as {@code Worker.submit} describes it. */
 public interface Core {
@@ -23,20 +22,9 @@ public interface Core {
     return false;
   }
 
-  /** Makes one answer of several. If that fails, it fails only this request. */
+  /** Makes one answer of several. */
   default void gather(
       List<Request> requests, Function<List<Response>, Answer> join, Consumer<Answer> done) {
-    submit(requests, responses -> done.accept(joined(responses, join)));
-  }
-
-  private static Answer joined(List<Response> responses, Function<List<Response>, Answer> join) {
-    try {
-      return join.apply(responses);
-    } catch (RuntimeException e) {
-      LoggerFactory.getLogger(Core.class)
-          .error("An answer met a bug in Skald; please report it", e);
-      // Its requests have run, and any other error would say that they had no effect.
-      return Answer.problem(503, "The node could not make the answer; see its log");
-    }
+    submit(requests, responses -> done.accept(join.apply(responses)));
   }
 }

@@ -2,9 +2,10 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.model.json.Json;
+import dev.skald.core.watch.WatchedValue;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Streaming;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -72,9 +73,12 @@ final class EventStream {
       end(begun ? problemEvent(answer) : refusal(answer));
       return;
     }
-    String latest = Json.tree(answer.body()).path("version").asString();
-    String event = latest.equals(version) ? ":\n\n" : "id: " + latest + "\n" + data(answer);
-    Answer part = part(begun ? event : RETRY + event);
+    String latest = WatchedValue.versionIn(answer.body());
+    String before = begun ? "" : RETRY;
+    Answer part =
+        latest.equals(version)
+            ? part(before + ":\n\n")
+            : event(before + "id: " + latest + "\n", answer);
     version = latest;
     begun = true;
     sink.write(addHeaders.apply(part), this::next);
@@ -86,13 +90,19 @@ final class EventStream {
   }
 
   private static Answer problemEvent(Answer problem) {
-    return part(RETRY + "event: problem\n" + data(problem));
+    return event(RETRY + "event: problem\n", problem);
   }
 
   /** JSON can have a line break only as white space, which would end the field. */
-  private static String data(Answer answer) {
-    String json = new String(answer.body(), UTF_8);
-    return "data: " + json.replace('\n', ' ').replace('\r', ' ') + "\n\n";
+  private static Answer event(String fields, Answer data) {
+    byte[] head = (fields + "data: ").getBytes(UTF_8);
+    byte[] json = data.body();
+    byte[] event = Arrays.copyOf(head, head.length + json.length + 2);
+    for (int i = 0; i < json.length; i++) {
+      event[head.length + i] = json[i] == '\n' || json[i] == '\r' ? (byte) ' ' : json[i];
+    }
+    Arrays.fill(event, event.length - 2, event.length, (byte) '\n');
+    return new Answer(200, event, HEADERS);
   }
 
   private static Answer part(String text) {

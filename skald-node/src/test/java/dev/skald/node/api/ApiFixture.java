@@ -48,12 +48,13 @@ abstract class ApiFixture {
 
   record Purse(long cents) {}
 
-  private static final Catalog CATALOG =
+  volatile Catalog catalog =
       new Catalog(
           App.named("bank")
               .object("wallet", new Purse(0))
               .index(Index.of(Purse.class, "overdrawn").whereBelow("cents", 0).counting()));
 
+  volatile Topology topology = Topology.even(1, 40);
   volatile Function<Request, Response> core = request -> Response.ok(request.body());
 
   /** The core answers only once this is complete. */
@@ -103,7 +104,7 @@ abstract class ApiFixture {
                     method.getReturnType() == boolean.class
                         ? true
                         : method.getReturnType() == Catalog.class
-                            ? CATALOG
+                            ? catalog
                             : method.getReturnType() == String.class
                                 ? method.getName()
                                 : CompletableFuture.completedFuture(
@@ -135,7 +136,7 @@ abstract class ApiFixture {
                     loop,
                     fake,
                     namesItself,
-                    () -> Topology.even(1, 40),
+                    () -> topology,
                     guard,
                     webhooks,
                     new Watching(watchers, List.of(ORIGIN)),

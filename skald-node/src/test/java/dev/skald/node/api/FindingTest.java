@@ -410,7 +410,15 @@ class FindingTest {
     FeedCursor at = FeedCursor.decode(marked);
     String cursor =
         new FeedCursor(
-                at.from(), at.to(), at.batch(), at.time(), at.retentionMillis(), at.history(), 0, 0)
+                at.from(),
+                at.to(),
+                at.batch(),
+                0,
+                at.time(),
+                at.retentionMillis(),
+                at.history(),
+                0,
+                0)
             .encode();
     addOneByOne("early", 20);
     cluster.time().runFor(120_000); // They are checkpointed.

@@ -117,6 +117,15 @@ class WatchRoutesTest extends ApiFixture {
 
   /** A browser keeps the last delay for every attempt, for as long as the node is away. */
   @Test
+  void anAnswerThatCannotBeMadeEndsOnlyItsOwnStream() throws Exception {
+    core = request -> ok("{}");
+
+    assertThat(get(WATCH + "?token=" + issue("wallet/c1"), EVENTS).body())
+        .contains("event: problem", "503", "could not make the answer");
+    assertThat(watchers.availablePermits()).isEqualTo(2);
+  }
+
+  @Test
   void aStreamThatIsHurriedLeavesItsBrowserASecondBetweenAttempts() {
     List<Answer> parts = new ArrayList<>();
     Streaming.Sink sink =
