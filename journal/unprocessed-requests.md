@@ -10,9 +10,11 @@ refused, an independent tester found 7 of 6,001 sagas waiting for an operator, w
 RFC 9113, section 8.7, promises that a stream beyond a GOAWAY's last id, or one that is refused, was not processed.
 
 - **Only reporting it as unsent** ends the doubt, but it is still a failed attempt. It uses up one of `maxAttempts`, waits out a back-off, and counts as overload. This was reasoned, not built.
-- **Chosen: write it once more, and then report it as unsent.** The bound keeps a service that refuses everything from being hammered. A stream on which any of an answer has come is never taken back.
+- **Until 0.6.0: write it once more, and then report it as unsent.** The same run then left 0 of 6,001 sagas waiting. But [HAProxy refuses streams that it has forwarded](bugs/haproxy-refusal-hides-charge.md), so this hid charges.
+- **Believing only GOAWAY.** No server is known to lie in one. But the last promise was broken by a popular proxy, on purpose, and nothing would show it if this one were.
+- **Chosen: believe neither, and keep clear of the GOAWAY.** A first connection takes 1,000 requests, which is nginx's limit. If it gets no GOAWAY, later ones take ten times as many. If a GOAWAY cuts requests off, later ones stop where it came.
 
-The same run then left 0 of 6,001 sagas waiting, and no attempt failed.
+So a limit that is a power of ten from 1,000 costs no doubt, and another costs it once for each loop. A reload of the server still leaves the requests that cross it in doubt, as on HTTP/1.1.
 
 ## Keep-alive hints
 

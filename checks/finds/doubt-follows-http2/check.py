@@ -1,6 +1,6 @@
 """An HTTP/2 provider refuses streams, resets them, sends GOAWAY in one or two stages, and closes, at random and within the protocol.
 Once it has applied an order without answering, it answers each repeat with a plain refusal, as an expired token would.
-No applied order may be undone without a refund, and an invalid order that was only ever turned away unprocessed must not stay in doubt."""
+No applied order may be undone without a refund, and an invalid order that was answered at once must not stay in doubt."""
 import contextlib
 import http.client
 import http.server
@@ -13,7 +13,7 @@ from harness import BASE, Cluster, javac, need, until, verdict
 
 DATA, HEADERS, RST_STREAM, SETTINGS, PING, GOAWAY, WINDOW_UPDATE = 0, 1, 3, 4, 6, 7, 8
 OK, BAD_REQUEST = b"\x88", b"\x8c"  # In HPACK's static table.
-applied, exposed, streams = set(), set(), []  # `exposed` has the orders that the client can't know to be unprocessed.
+applied, exposed, streams = set(), set(), []  # `exposed` has the orders with a request that got no answer.
 
 
 def frame(kind, flags, stream, payload=b""):
@@ -39,19 +39,24 @@ def speak_http2(connection, reader):
         payload = reader.read(int.from_bytes(head[:3], "big"))
         if kind in (SETTINGS, PING) and not flags & 1:
             connection.sendall(frame(kind, 1, 0, payload if kind == PING else b""))
-        if kind != DATA or not payload or last_id is not None:
+        if kind != DATA or not payload:
             continue
         ref, luck = json.loads(payload)["ref"], random.random()
+        if luck < 0.3 or last_id is not None:
+            exposed.add(ref)
+        if last_id is not None:
+            continue
         streams.append(stream)
         time.sleep(0.004)
         if luck < 0.15:
+            if luck < 0.05:
+                process(ref)  # As behind HAProxy.
             connection.sendall(frame(RST_STREAM, 0, stream, numbers(7)))
         elif luck < 0.22:
             last_id = max(0, stream - 2)
             warning = frame(GOAWAY, 0, 0, numbers(2**31 - 1, 0)) if luck < 0.18 else b""
             connection.sendall(warning + frame(GOAWAY, 0, 0, numbers(last_id, random.choice([0, 11]))))
         elif luck < 0.3:
-            exposed.add(ref)
             process(ref)
             if luck < 0.26:
                 connection.sendall(frame(RST_STREAM, 0, stream, numbers(random.choice([0, 2, 8]))))

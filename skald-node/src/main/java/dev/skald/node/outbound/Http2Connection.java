@@ -38,9 +38,6 @@ final class Http2Connection extends ServiceConnection {
   /** More requests than this use more connections, so that one lost connection costs less. */
   private static final int MOST_STREAMS = 1000;
 
-  /** A connection has about a billion stream ids. */
-  private static final int MOST_IN_ITS_LIFE = 1 << 29;
-
   private static final int WINDOW_BYTES = 1 << 20;
 
   /** A request that has been written, and what tells when its parts have gone to the socket. */
@@ -56,7 +53,12 @@ final class Http2Connection extends ServiceConnection {
   private final ChannelHandlerContext context;
   private final List<Written> unflushed = new ArrayList<>();
   private boolean flushDue;
+
+  /** How many requests it takes in its life. */
+  private final int life = pool.requestsPerConnection.limit();
+
   private int sent;
+  private int firstId;
 
   /**
    * {@code onSettings} runs whenever the service sends its settings, which it does first of all.
@@ -91,7 +93,7 @@ final class Http2Connection extends ServiceConnection {
 
   @Override
   void write(OutboundRequest request) {
-    if (++sent == MOST_IN_ITS_LIFE) {
+    if (++sent == life) {
       retire();
     }
     Http2Headers head = request.message.forHttp2(pool.origin.tls(), pool.authority);
@@ -103,6 +105,9 @@ final class Http2Connection extends ServiceConnection {
       retire();
       ended();
       return;
+    }
+    if (sent == 1) {
+      firstId = stream.id();
     }
     stream.setProperty(readerKey, new StreamReader(request, pool));
     request.leavesOn(() -> cancel(stream));
@@ -223,17 +228,12 @@ final class Http2Connection extends ServiceConnection {
       }
     }
 
-    /** This and a GOAWAY promise that a stream has not been processed (RFC 9113, section 8.7). */
-    @Override
-    public void onRstStreamRead(ChannelHandlerContext context, int id, long error) {
-      StreamReader reader = readerOf(id);
-      if (reader != null && error == Http2Error.REFUSED_STREAM.code()) {
-        reader.takeBack("refused its stream");
-      }
-    }
-
     @Override
     public void onGoAwayReceived(int lastId, long error, ByteBuf debugData) {
+      int accepted = lastId < firstId ? 0 : (lastId - firstId) / 2 + 1;
+      if (accepted < sent) {
+        pool.requestsPerConnection.cutOffAfter(accepted);
+      }
       retire();
     }
 
@@ -243,8 +243,8 @@ final class Http2Connection extends ServiceConnection {
       if (reader == null) {
         return;
       }
-      if (streams.goAwayReceived() && stream.id() > streams.local().lastStreamKnownByPeer()) {
-        reader.takeBack("ended the connection without processing it");
+      if (sent == life && requests == 1 && channel.isActive() && !streams.goAwayReceived()) {
+        pool.requestsPerConnection.allowed(life);
       }
       reader.closed();
       ended();

@@ -6,7 +6,6 @@ import dev.skald.core.usercode.Failure;
 import dev.skald.node.http.WholeResponse;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,6 @@ final class OutboundRequest {
   /** Ends the connection or stream on which the service may have it. Without one, it can't have. */
   private @Nullable Runnable abort;
 
-  private boolean turnedAway;
   private boolean ended;
 
   /** Throws IllegalArgumentException for anything that could be read as another request. */
@@ -45,7 +43,10 @@ final class OutboundRequest {
     return HttpCaller.millis() > sendBy;
   }
 
-  /** From now on it may have reached the service. */
+  /**
+   * From now on it may have had its effect, whatever the peer says: HAProxy answers REFUSED_STREAM
+   * for requests that it has forwarded. See journal/unprocessed-requests.md.
+   */
   void leavesOn(Runnable abortCarrier) {
     abort = abortCarrier;
   }
@@ -63,20 +64,6 @@ final class OutboundRequest {
             fail(done.cause());
           }
         });
-  }
-
-  /**
-   * The service has said that it did not process this, and never will. That is routine once, as
-   * when it ends a connection, so the request is written again at no cost to its call.
-   */
-  void unprocessed(Pool pool, String how) {
-    abort = null;
-    if (turnedAway || ended) {
-      fail(new IOException(origin + " " + how));
-    } else {
-      turnedAway = true;
-      pool.addAgain(this);
-    }
   }
 
   /** Takes an answer that has all arrived, though its body may go on in the share's file. */

@@ -50,6 +50,8 @@ final class Pool {
   final @Nullable Proxy proxy;
   final HttpCaller caller;
 
+  final RequestsPerConnection requestsPerConnection = new RequestsPerConnection();
+
   /** The value of the Host header. */
   final String authority;
 
@@ -121,13 +123,6 @@ final class Pool {
 
   boolean hasWaiting() {
     return !waiting.isEmpty();
-  }
-
-  /** Queues a request that the service has said it did not process, ahead of the others. */
-  void addAgain(OutboundRequest request) {
-    waiting.addFirst(request);
-    caller.wants(this);
-    caller.serveSoon();
   }
 
   /**

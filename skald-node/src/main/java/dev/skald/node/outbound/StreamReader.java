@@ -82,18 +82,9 @@ final class StreamReader {
     return length != null && !length.matches("0+");
   }
 
-  /** A service that has begun to answer has processed the request, whatever it says later. */
-  void takeBack(String how) {
-    OutboundRequest asked = request;
-    if (asked != null && status == 0) {
-      request = null;
-      asked.unprocessed(pool, how);
-    }
-  }
-
   void closed() {
     if (request != null) {
-      fail(new IOException(pool.origin + " closed the connection before answering"));
+      fail(new IOException(pool.origin + " closed the stream or its connection before answering"));
     }
   }
 

@@ -97,6 +97,7 @@ class SecureCallsTest {
   private final List<Channel> connections = new CopyOnWriteArrayList<>();
   private final List<String> paths = new CopyOnWriteArrayList<>();
   private final AtomicInteger toTurnAway = new AtomicInteger();
+  private volatile int requestsPerConnection = Integer.MAX_VALUE;
   private Service<?> service =
       Service.of("pay", String.class, "").withKeyLifetime(Duration.ofHours(3));
   private File authority;
@@ -211,22 +212,34 @@ class SecureCallsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/refused", "/goaway"})
-  void aRequestThatWasNotProcessedIsWrittenOnceMoreAndThenCountsAsUnsent(String path)
-      throws Exception {
-    URI uri = serveHttp2(10).resolve(path);
-    toTurnAway.set(1);
-    assertThat(post(uri).get().json(Integer.class)).isEqualTo(1);
-    assertThat(paths).hasSize(2);
+  @ValueSource(ints = {1000, 250})
+  void noRequestCrossesAServersLimitOnAConnectionOnceThatIsKnown(int limit) throws Exception {
+    URI uri = serveHttp2(100);
+    requestsPerConnection = limit;
+    while (limit != 1000 && paths.size() < 2 * limit) {
+      IntStream.range(0, 70)
+          .mapToObj(i -> post(uri).exceptionally(cutOff -> null))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    for (int round = 0; round < 40; round++) {
+      assertEchoes(uri, 70);
+    }
+  }
 
-    toTurnAway.set(100);
-    assertThatThrownBy(post(uri)::get).hasCauseInstanceOf(NotSentException.class);
-    assertThat(paths).hasSize(4);
+  @Test
+  void connectionsLiveLongerWhereTheServerHasNoSuchLimit() throws Exception {
+    URI uri = serveHttp2(100);
+    for (int round = 0; round < 80; round++) {
+      assertEchoes(uri, 50);
+    }
+    assertThat(connections).hasSizeLessThan(4);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/reset", "/goaway-after", "/refused-after-head"})
-  void oneThatMayHaveBeenProcessedStaysInDoubtAndIsNotWrittenAgain(String path) throws Exception {
+  @ValueSource(strings = {"/refused", "/goaway", "/reset", "/goaway-after", "/refused-after-head"})
+  void aRequestThatHasLeftIsInDoubtWhateverItsPeerSaysAndIsNotWrittenAgain(String path)
+      throws Exception {
     toTurnAway.set(1);
     assertInDoubt(post(serveHttp2(10).resolve(path)));
     assertThat(paths).hasSize(1);
@@ -287,6 +300,7 @@ class SecureCallsTest {
     var silent = caller.send(service, Http.get(uri.resolve("/silent")), 4000).toCompletableFuture();
     while (!silent.isDone()) {
       assertEchoes(uri, 1);
+      Thread.sleep(10); // So that the connection's life has room for them all.
     }
 
     assertThatThrownBy(silent::get).hasCauseInstanceOf(TimeoutException.class);
@@ -716,6 +730,9 @@ class SecureCallsTest {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
       paths.add(request.uri());
+      if (context.channel() instanceof Http2StreamChannel stream && isBeyondTheLimit(stream)) {
+        return;
+      }
       if (toTurnAway.getAndDecrement() > 0) {
         turnAway((Http2StreamChannel) context.channel(), request.uri());
       } else if (request.uri().equals("/closed") || request.uri().equals("/cut")) {
@@ -748,6 +765,18 @@ class SecureCallsTest {
         }
         context.writeAndFlush(answer);
       }
+    }
+
+    /** Sends GOAWAY with the last request that it takes, as nginx does, and drops later ones. */
+    private boolean isBeyondTheLimit(Http2StreamChannel stream) {
+      int id = stream.stream().id();
+      int number = (id - 1) / 2; // Netty's client begins at 3.
+      if (number == requestsPerConnection) {
+        ChannelHandlerContext wire = stream.parent().pipeline().context(Http2FrameCodec.class);
+        Http2FrameWriter frames = ((Http2FrameCodec) wire.handler()).encoder().frameWriter();
+        frames.writeGoAway(wire, id, 0, Unpooled.EMPTY_BUFFER, wire.newPromise());
+      }
+      return number > requestsPerConnection;
     }
 
     private void turnAway(Http2StreamChannel stream, String how) {
