@@ -1,18 +1,23 @@
 """The worker under test, as a WSGI and an ASGI application. workers.py explains `act`."""
 
+import asyncio
 import os
+import threading
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any
 
-from psycopg import AsyncConnection, Connection, Error
+from psycopg import AsyncConnection, AsyncCursor, Connection, Cursor, Error
 from psycopg.rows import dict_row
 from psycopg_pool import AsyncConnectionPool, ConnectionPool
 from skald_client.worker import AsyncPostgres, AsyncWorker, Context, Postgres, Refusal, Worker
 
 SECRETS = os.environ["SECRETS"].split(",")
 ACT = "select act(%s, %s, %s)"
+STRAY = "insert into effects values (%s, 1000)"
 
 
 @dataclass
@@ -27,7 +32,21 @@ class Taken:
     extra: str
 
 
+@dataclass
+class Mixed:
+    rate: float
+    rates: list[float]
+    exact: Decimal
+
+
+@dataclass
+class Price:
+    price: Decimal
+    coupon_code: str | None = None
+
+
 def taken(mood: str, amount: int) -> Taken:
+    mood = mood.removeprefix("stray ")
     if mood == "refuse":
         raise Refusal("sold out \U0001f39f")
     if mood == "throw":
@@ -36,8 +55,16 @@ def taken(mood: str, amount: int) -> Taken:
 
 
 def wsgi() -> Worker[Connection]:
+    def stray(cursor: Cursor, id: str) -> None:
+        time.sleep(0.05)
+        with suppress(RuntimeError):
+            cursor.execute(STRAY, [id])
+            cursor.execute("commit")
+
     def run(step: Take, call: Context[Connection]) -> Taken:
         [(mood,)] = call.db.execute(ACT, [step.id, step.amount, call.key]).fetchall()
+        if mood.startswith("stray"):
+            threading.Thread(target=stray, args=[call.db.cursor(), step.id]).start()
         if mood == "swallow":
             with suppress(Error):
                 call.db.execute("select 1 / 0")
@@ -45,6 +72,8 @@ def wsgi() -> Worker[Connection]:
 
     worker = Worker(SECRETS, Postgres(ConnectionPool(min_size=1, max_size=10, open=True).connection))
     worker.step("take", Take, Taken, run, lambda step, result, call: run(Take(step.id, -result.amount), call))
+    worker.step("mixed", Mixed, Mixed, lambda step, call: step, lambda step, result, call: None)
+    worker.step("price", Price, Price, lambda step, call: step, lambda step, result, call: None)
     return worker
 
 
@@ -59,8 +88,22 @@ def asgi() -> AsyncWorker[AsyncConnection[Any]]:
         async with pool.connection() as db:
             yield db
 
+    strays: list[asyncio.Task[None]] = []
+
+    async def stray(cursor: AsyncCursor[Any], id: str) -> None:
+        with suppress(RuntimeError, Error):
+            await cursor.execute("select 1")
+            await cursor.execute(STRAY, [id])
+            await cursor.execute("select 1 / 0")
+
+    async def echo(step: Any, *unused: object) -> Any:
+        return step
+
     async def run(step: Take, call: Context[AsyncConnection[Any]]) -> Taken:
         [row] = await (await call.db.execute(ACT, [step.id, step.amount, call.key])).fetchall()
+        if row["act"].startswith("stray"):
+            strays.append(asyncio.create_task(stray(call.db.cursor(), step.id)))
+            await asyncio.sleep(0)
         if row["act"] == "swallow":
             with suppress(Error):
                 await call.db.execute("select 1 / 0")
@@ -68,4 +111,6 @@ def asgi() -> AsyncWorker[AsyncConnection[Any]]:
 
     worker = AsyncWorker(SECRETS, AsyncPostgres(connect))
     worker.step("take", Take, Taken, run, lambda step, result, call: run(Take(step.id, -result.amount), call))
+    worker.step("mixed", Mixed, Mixed, echo, echo)
+    worker.step("price", Price, Price, echo, echo)
     return worker

@@ -2,7 +2,7 @@
 
 import { createServer } from "node:http";
 import { serve } from "@hono/node-server";
-import { postgres, Refusal, Worker } from "@skald/client/worker";
+import { Decimal, type Json, postgres, Refusal, Worker } from "@skald/client/worker";
 import express from "express";
 import pg from "pg";
 import { z } from "zod";
@@ -13,12 +13,32 @@ const Taken = z.object({ amount: Long, extra: z.string() });
 
 async function act(db: pg.PoolClient, id: string, amount: bigint, key: string): Promise<string> {
   const { rows } = await db.query<{ act: string }>("select act($1, $2, $3)", [id, amount, key]);
-  const mood = rows[0].act;
+  const mood = rows[0].act.replace("stray ", "");
+  if (mood !== rows[0].act) stray(db, id).catch(() => undefined);
   if (mood === "refuse") throw new Refusal("sold out \u{1F39F}");
   if (mood === "throw") throw new Error("a private detail");
   if (mood === "swallow") await db.query("select 1 / 0").catch(() => undefined);
   return mood === "huge" ? "x".repeat(70_000) : "";
 }
+
+async function stray(db: pg.PoolClient, id: string): Promise<void> {
+  await db.query("select 1");
+  await db.query("insert into effects values ($1, 1000)", [id]);
+  await db.query("select 1 / 0");
+}
+
+const Mixed = z.object({
+  rate: z.number(),
+  rates: z.array(z.number()),
+  exact: z.union([z.number(), z.instanceof(Decimal)]),
+});
+const Price = z.object({ price: z.instanceof(Decimal) });
+const echo = <T>(parse: (json: Json) => T) => ({
+  input: parse,
+  result: parse,
+  run: (input: T) => Promise.resolve(input),
+  undo: () => Promise.resolve(),
+});
 
 const pool = new pg.Pool().on("error", () => undefined);
 const secrets = (process.env.SECRETS ?? "").split(",");
@@ -28,6 +48,8 @@ const worker = new Worker({ secrets, ledger: postgres<pg.PoolClient>(pool) }).st
   run: async ({ id, amount }, { db, key }) => ({ amount, extra: await act(db, id, amount, key) }),
   undo: ({ id }, { amount }, { db, key }) => act(db, id, -amount, key),
 });
+const [mixed, price] = [echo((json) => Mixed.parse(json)), echo((json) => Price.parse(json))];
+worker.step("mixed", mixed).step("price", price);
 
 const [kind, port, hostname] = [process.argv[2], Number(process.argv[3]), "127.0.0.1"];
 if (kind === "http") createServer(worker.listener).listen(port, hostname);

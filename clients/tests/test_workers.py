@@ -1,10 +1,14 @@
 """The workers' protocol, against both libraries behind each kind of server. The test plays Skald."""
 
+import json
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 
 import pytest
 import urllib3
+import workers
 from workers import KINDS, NEW, Worker
 
 APPLIED = (200, "applied", {"amount": 5, "extra": ""})
@@ -69,6 +73,44 @@ def test_an_undo_can_fail_but_not_refuse(worker, database, key, mood):
     database.feel(key, "")
     assert worker.undo(key) == UNDONE
     assert database.effects(key) == [5, -5]
+
+
+@pytest.mark.parametrize("mood, answer", [("refuse", REFUSED), ("throw", FAILED), ("", APPLIED)])
+def test_code_that_outlives_a_run_changes_nothing(worker, database, key, mood, answer):
+    database.feel(key, "stray " + mood)
+    assert worker.run(key) == answer
+    time.sleep(0.2)
+    assert database.effects(key) == ([] if mood else [5])
+
+
+@pytest.mark.parametrize("mood, answer", [("throw", FAILED), ("", UNDONE)])
+def test_nor_does_code_that_outlives_an_undo(worker, database, key, mood, answer):
+    worker.run(key)
+    database.feel(key, "stray " + mood)
+    assert worker.undo(key) == answer
+    time.sleep(0.2)
+    assert database.effects(key) == ([5] if mood else [5, -5])
+
+
+@pytest.mark.parametrize(
+    "step, values",
+    [
+        ("mixed", '{"rate": 2.5, "rates": [2.0, 0.1, -1.0E-7, 1.0E20, 3], "exact": 0.12345678901234567890123}'),
+        ("mixed", '{"rate": 1.7976931348623157E308, "rates": [], "exact": 19.99}'),
+        ("price", '{"price": 19.90}'),
+    ],
+)
+def test_fractions_pass_both_ways_and_lose_no_digit(worker, database, key, step, values):
+    assert worker.post(key, f'{{"step": "{step}", "input": {values}}}'.encode())[0] == 200
+    [(answer,)] = database.rows("select answer from skald_calls where key = %s", key)
+    assert json.loads(answer, parse_float=Decimal).items() >= json.loads(values, parse_float=Decimal).items()
+    assert worker.post(key + "-undo", {"step": step, "undo": key}) == UNDONE
+
+
+def test_python_names_a_field_that_it_spells_differently(database, key):
+    with Worker(database, "wsgi") as worker:
+        status, _, reason = worker.post(key, {"step": "price", "input": {"price": 1.5, "couponCode": "TEN"}})
+    assert status == 400 and "couponCode" in reason
 
 
 def test_a_run_after_its_undo_is_refused(worker, database, key):
@@ -188,14 +230,18 @@ def test_a_worker_does_not_start_with_a_weak_secret(database, kind):
     assert worker.process.returncode
 
 
+@pytest.mark.parametrize("encoding", ["UTF8", "SQL_ASCII"])
 @pytest.mark.parametrize("kind", ["loyalty.ts", "loyalty.py"])
-def test_the_marketplace_s_workers(database, key, kind):
-    def redeem(call):
-        return worker.post(call, {"step": "redeem", "input": {"buyer": key, "points": 60}})
+def test_the_marketplace_s_workers(key, kind, encoding):
+    buyer = "Zoë"
 
-    database.rows("insert into points values (%s, 100)", key)
-    with Worker(database, kind) as worker:
-        assert redeem(key) == (200, "applied", {"cents": 60})
+    def redeem(call):
+        body = {"step": "redeem", "input": {"buyer": buyer, "points": 60}}
+        return worker.post(call, json.dumps(body, ensure_ascii=False).encode())
+
+    with workers.database(encoding) as database, Worker(database, kind) as worker:
+        database.rows("insert into points values (%s, 100)", buyer)
+        assert [redeem(key), redeem(key)] == [(200, "applied", {"cents": 60})] * 2
         assert redeem(key + "2") == (422, "refused", "too few points")
         assert worker.post(key + "-undo", {"step": "redeem", "undo": key}) == UNDONE
-    assert database.rows("select balance from points where buyer = %s", key) == [(100,)]
+        assert database.rows("select balance from points where buyer = %s", buyer) == [(100,)]

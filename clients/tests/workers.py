@@ -1,6 +1,7 @@
 """A real PostgreSQL, and the workers under test.
 
-Their one step calls `act`, which records an effect and gives the id's mood: refuse, throw, swallow or huge. While a
+Their one step calls `act`, which records an effect and gives the id's mood: refuse, throw, swallow or huge. With the
+word `stray` before the mood, the step leaves code behind that records another effect, and then fails. While a
 test holds the id, an attempt that finds the mood `hang` waits there, with its effect made and not committed.
 """
 
@@ -72,7 +73,7 @@ class Database:
 
 
 @contextmanager
-def database():
+def database(encoding="UTF8"):
     programs = max(Path("/usr/lib/postgresql").glob("*/bin"), default=Path())  # Debian keeps them off the PATH.
     user = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"] if os.getuid() == 0 else []
     port = free_ports(1)
@@ -83,7 +84,7 @@ def database():
             command = [*user, programs / program, "--pgdata=data", *options]
             subprocess.run(command, cwd=home, check=True, stdout=subprocess.DEVNULL)
 
-        run("initdb", "--no-sync", "--auth=trust", "--username=shop", "--encoding=UTF8", "--locale=C")
+        run("initdb", "--no-sync", "--auth=trust", "--username=shop", "--encoding=" + encoding, "--locale=C")
         run("pg_ctl", "start", "--log=log", f"--options=-h 127.0.0.1 -p {port} -k '' -c fsync=off -N 300")
         try:
             yield Database(port)

@@ -17,6 +17,26 @@ export class Decimal {
   toString(): string {
     return this.text;
   }
+
+  /** Makes `+` add, where it would join two texts. It throws if a number would lose digits. */
+  valueOf(): number {
+    if (!fitsNumber(this)) throw new RangeError(`${this.text} has more digits than a number holds`);
+    return Number(this.text);
+  }
+}
+
+const significant = (digits: string) => digits.replace(/e.*|\D/gi, "").replace(/^0+|(?<!0)0+$/g, "");
+
+function fitsNumber({ text }: Decimal): boolean {
+  return Number.isFinite(Number(text)) && significant(String(Number(text))) === significant(text);
+}
+
+/** A copy with a number in place of each `Decimal` that loses no digits by it. */
+export function withNumbers(value: Json): Json {
+  if (value instanceof Decimal) return fitsNumber(value) ? Number(value.text) : value;
+  if (Array.isArray(value)) return value.map(withNumbers);
+  if (!isRecord(value)) return value;
+  return Object.fromEntries(Object.entries(value).map(([field, item]) => [field, withNumbers(item)]));
 }
 
 /** A value whose type is not described. A whole number beyond 2^53 is a `bigint`, and a fraction is a `Decimal`. */

@@ -7,7 +7,7 @@ export interface Entry {
 
 /** Keeps each call's answer in the transaction that has its effect. All of a service's workers must share it. */
 export interface Ledger<Db> {
-  /** Commits durably if `work` resolves, and rolls back if it rejects. */
+  /** Commits durably if `work` resolves, and rolls back if it rejects. It resolves only if it has committed. */
   transaction<T>(work: (db: Db) => Promise<T>): Promise<T>;
   find(db: Db, key: string): Promise<Entry | undefined>;
   /** It or the commit must fail if another transaction adds that key, or has added it. */
@@ -16,7 +16,7 @@ export interface Ledger<Db> {
 
 /** What the ledger needs of a `PoolClient` of the package `pg`. */
 export interface PostgresClient {
-  query(sql: string, values?: unknown[]): Promise<{ rows: unknown[] }>;
+  query(sql: string, values?: unknown[]): Promise<{ rows: unknown[]; command: string }>;
   on(event: "error", listener: () => void): unknown;
   off(event: "error", listener: () => void): unknown;
   release(destroy?: boolean): void;
@@ -33,7 +33,9 @@ export function postgres<Db extends PostgresClient>(pool: { connect(): Promise<D
       try {
         await db.query("begin");
         const result = await work(db);
-        await db.query("commit");
+        // PostgreSQL answers the commit of a failed transaction with ROLLBACK, and no error.
+        const { command } = await db.query("commit");
+        if (command !== "COMMIT") throw new Error("A statement has failed, so the transaction is rolled back");
         return result;
       } catch (failure) {
         await db.query("rollback").catch(breaks);

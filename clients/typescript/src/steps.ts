@@ -2,8 +2,9 @@
 // ledger's unique key then lets one commit, and the other's retry is given that one's answer.
 
 import { Refusal } from "./errors.js";
-import { isRecord, type Json, parse, stringify } from "./json.js";
+import { isRecord, type Json, parse, stringify, withNumbers } from "./json.js";
 import type { Entry, Ledger } from "./ledger.js";
+import { lend } from "./loan.js";
 import { read } from "./shape.js";
 
 /** A node keeps 64 KiB of a result, in a form that is a little longer. */
@@ -13,12 +14,15 @@ const MOST_REASON_CHARS = 1000;
 export interface Context<Db> {
   /** The same in every attempt. Give it to any other service that you call. An undo has its own. */
   key: string;
-  /** The transaction that also records the answer. */
+  /** The transaction that also records the answer. Its methods reject once the run or the undo has settled. */
   db: Db;
 }
 
 export interface Step<Db, Input, Result> {
-  /** Checks the input and gives it its type, or throws. A schema library's `parse` fits. */
+  /**
+   * Checks the input and gives it its type, or throws. A schema library's `parse` fits. It is offered fractions as
+   * `Decimal`s, and if it throws, as numbers wherever those are as exact.
+   */
   input: (json: Json) => Input;
   /** The same for the result, as `undo` will get it. */
   result: (json: Json) => Result;
@@ -61,6 +65,15 @@ function understood<T>(status: number, problem: string, reading: () => T): T {
   }
 }
 
+/** JSON does not tell a `double` from a `BigDecimal`, so only the parser knows which it wants. */
+function parsed<T>(parser: (json: Json) => T, value: Json): T {
+  try {
+    return parser(value);
+  } catch {
+    return parser(withNumbers(value));
+  }
+}
+
 function posted(request: string): Posted {
   const body = understood(400, "the body is not JSON", () => json(request));
   if (isRecord(body) && typeof body.step === "string") {
@@ -82,15 +95,16 @@ export class Steps<Db> {
 
   add<Input, Result>(name: string, step: Step<Db, Input, Result>): void {
     if (this.#steps.has(name)) throw new RangeError(`The step ${name} is added twice`);
-    const typed = (input: Json) => understood(400, `the input does not fit ${name}`, () => step.input(input));
+    const typed = (input: Json) => understood(400, `the input does not fit ${name}`, () => parsed(step.input, input));
     this.#steps.set(name, {
-      async run(input, context) {
-        const result = stringify(await step.run(typed(input), context));
+      async run(input, { key, db }) {
+        const result = stringify(await lend(db, (db) => step.run(typed(input), { key, db })));
         if (Buffer.byteLength(result) > MOST_RESULT_BYTES) throw new Unfit(500, "the result is too large");
-        understood(500, `the result does not fit ${name}`, () => step.result(json(result)));
+        understood(500, `the result does not fit ${name}`, () => parsed(step.result, json(result)));
         return result;
       },
-      undo: (input, result, context) => step.undo(typed(input), step.result(result), context),
+      undo: (input, result, { key, db }) =>
+        lend(db, (db) => step.undo(typed(input), parsed(step.result, result), { key, db })),
     });
   }
 

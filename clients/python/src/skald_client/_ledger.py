@@ -4,9 +4,12 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AbstractAsyncContextManager, AbstractContextManager, asynccontextmanager, contextmanager
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
+from ._loan import end_loan, lend
+
 Db = TypeVar("Db")
 
 _FIND = "select request, status, answer from skald_calls where key = %s"
+# It is a transaction's last statement, and fails if any before it has. So the commit can't turn into a rollback.
 # Naming the conflict makes it fail on a table whose key is not unique, where every attempt would commit.
 _ADD = "insert into skald_calls (key, request, status, answer) values (%s, %s, %s, %s) on conflict (key) do nothing"
 
@@ -21,7 +24,10 @@ class Entry(NamedTuple):
 
 class Ledger(Protocol[Db]):
     def transaction(self) -> AbstractContextManager[Db]:
-        """Commits durably, or rolls back at an exception."""
+        """Commits durably, or rolls back at an exception.
+
+        A step's tasks and threads can outlive it, so what this gives must take no statement once it has ended.
+        """
 
     def find(self, db: Db, key: str) -> Entry | None: ...
 
@@ -40,8 +46,11 @@ class AsyncLedger(Protocol[Db]):
 
 
 def _entry(row: Any) -> Entry | None:
-    """The application's connections may give rows as tuples or as dicts."""
-    return None if row is None else Entry(**row) if isinstance(row, dict) else Entry(*row)
+    """The application's connections may give rows as tuples or as dicts. An SQL_ASCII database gives text as bytes."""
+    if row is None:
+        return None
+    columns = row.values() if isinstance(row, dict) else row
+    return Entry._make(column.decode() if isinstance(column, bytes) else column for column in columns)
 
 
 def _require_added(rows: int) -> None:
@@ -57,14 +66,14 @@ class Postgres(Generic[Db]):
 
     @contextmanager
     def transaction(self) -> Iterator[Db]:
-        with self._connect() as db, db.transaction():
+        with self._connect() as connection, connection.transaction(), lend(connection) as db:
             yield db
 
     def find(self, db: Any, key: str) -> Entry | None:
         return _entry(db.execute(_FIND, [key]).fetchone())
 
     def add(self, db: Any, key: str, entry: Entry) -> None:
-        _require_added(db.execute(_ADD, [key, *entry]).rowcount)
+        _require_added(end_loan(db).execute(_ADD, [key, *entry]).rowcount)
 
 
 class AsyncPostgres(Generic[Db]):
@@ -75,11 +84,12 @@ class AsyncPostgres(Generic[Db]):
 
     @asynccontextmanager
     async def transaction(self) -> AsyncIterator[Db]:
-        async with self._connect() as db, db.transaction():
-            yield db
+        async with self._connect() as connection, connection.transaction():
+            with lend(connection) as db:
+                yield db
 
     async def find(self, db: Any, key: str) -> Entry | None:
         return _entry(await (await db.execute(_FIND, [key])).fetchone())
 
     async def add(self, db: Any, key: str, entry: Entry) -> None:
-        _require_added((await db.execute(_ADD, [key, *entry])).rowcount)
+        _require_added((await end_loan(db).execute(_ADD, [key, *entry])).rowcount)

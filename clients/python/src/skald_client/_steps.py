@@ -16,6 +16,7 @@ from ._errors import Refusal
 from ._json import Text, decode, encode
 from ._ledger import AsyncLedger, Db, Entry
 from ._signature import Header, Signatures
+from ._spelling import misspelled
 
 T = TypeVar("T")
 
@@ -32,7 +33,7 @@ class Context(Generic[Db]):
 
     Attributes:
         key: The same in every attempt. Give it to any other service that you call. An undo has its own.
-        db: The transaction that also records the answer.
+        db: The transaction that also records the answer. It raises once the run or the undo has ended.
     """
 
     key: str
@@ -122,6 +123,8 @@ class Steps(Generic[Db]):
 
     async def _run(self, posted: _Posted, context: Context[Db]) -> Answer:
         step, given = self._typed(posted)
+        if name := misspelled(decode(posted.input, object), step.input):
+            raise _Unfit(400, f"the input of {posted.step} has {name}, which the worker's type spells differently")
         result = encode(await step.run(given, context))
         if len(result) > _MOST_RESULT_BYTES:
             raise _Unfit(500, "the result is too large")
