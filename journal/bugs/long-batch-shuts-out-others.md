@@ -1,0 +1,20 @@
+# One object's batches get other tokens' calls to idle objects refused
+
+**Found by** an independent tester, on real nodes.
+
+**Harm.** A broken promise. While one client imports into one object, another token's calls to the rest of the shard wait for a second and get 429.
+
+**Promise.** `docs/overload.md`: "If one object takes most of the time, only calls to it" are refused, and "a sender that floods gets only what the others leave".
+
+**Trigger.** Plain use of the Java client, as in the manual's section on order: 4,000 events for one object, with no wait for answers. The handler takes 4 ms, which is too quick to be moved off the loop.
+
+**Seen.** Another named token called idle objects 20 times a second. Of those calls, 92 of 421 and 134 of 458 got 429, in two runs. With only 20 events open at a time, the import took as long, and none of 441 calls was refused or took over 0.1 s (one run).
+With events of 5 ms and three shards, a second Java client's calls to idle objects took up to 6.6 s, with its retries (one run).
+
+**Cause,** read. The client packs up to 1,000 calls into a batch. `RequestQueue.drain` runs the first group to its end before any other, which here takes 4 s, and a group that has begun can't lose its place. `tick` meanwhile refuses whatever has waited behind it, whoever sent that. `Admission` does give a heavy object a queue of its own, but only for groups that arrive afterwards, so the refusals add up to 5 to 7 s of the 21 to 23 s.
+
+**Siblings,** read. The Kafka sink sends batches of 1,000 on four lanes whenever it is behind, and so do `callAll` and `call_all`. Reads and sagas' starts wait in the same way.
+
+**Test.** `checks/finds/long-batch-shuts-out-others`.
+
+**Open.**
