@@ -9,6 +9,7 @@ import dev.skald.api.Exposed;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.NotSent;
 import dev.skald.api.Outcome;
+import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.api.Result;
 import dev.skald.api.Retry;
@@ -301,6 +302,19 @@ public final class Toll {
         : CompletableFuture.completedFuture(null);
   }
 
+  /** Refuses past the point of no return, as a language without checked exceptions allows. */
+  private static <F> F refusedOnce(F fare, String toll) {
+    if (Lab.strikes("surcharge of " + toll, 1)) {
+      Toll.<RuntimeException>raise(new Refusal("not yet"));
+    }
+    return fare;
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Exception> void raise(Exception thrown) throws T {
+    throw (T) thrown;
+  }
+
   private static long totalOf(Outcome<? extends Priced> outcome) {
     return outcome instanceof Outcome.Done<? extends Priced>(Priced fare) ? fare.total() : 0;
   }
@@ -347,7 +361,9 @@ public final class Toll {
                 Result<F> quoted =
                     plan.action("quote", (fare, done) -> quote.apply(done.get(taken)));
                 return plan.finish(
-                    "surcharge", (fare, done) -> take.apply(done.get(quoted), done.id()));
+                    "surcharge",
+                    (fare, done) ->
+                        take.apply(refusedOnce(done.get(quoted), done.id()), done.id()));
               });
       Saga<F, ?> permit =
           Saga.of(

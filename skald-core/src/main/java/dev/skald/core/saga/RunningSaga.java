@@ -329,7 +329,9 @@ final class RunningSaga extends SagaRow {
     boolean betweenStages = status == Status.FINISHING && allAppliedFrom(0);
     wake = stall.isEmpty() && !isHeld() && !betweenStages ? wake : Math.min(wake, retryAt);
     for (Branch branch : branches) {
-      wake = branch.timed() ? Math.min(wake, branch.time) : wake;
+      // A saga that is being undone sends no step again. That waits for its undo instead.
+      boolean moot = status == Status.COMPENSATING && branch.state == Branch.State.TO_RESEND;
+      wake = branch.timed() && !moot ? Math.min(wake, branch.time) : wake;
       if (status == Status.COMPENSATING && branch.awaitsReply()) {
         wake = Math.min(wake, phaseAt + UnusedSignals.REPLY_MILLIS);
       }

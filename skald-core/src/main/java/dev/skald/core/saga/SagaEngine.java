@@ -591,7 +591,7 @@ public final class SagaEngine {
   public void runDeadlines() {
     store.spillIdle();
     for (Address address; (address = store.firstPastDeadline()) != null && context.hasRoom(); ) {
-      wake(running(address), false);
+      runTimer(running(address));
     }
   }
 
@@ -610,8 +610,17 @@ public final class SagaEngine {
       if (hasSlowReceiver(saga)) {
         store.setAside(address);
       } else {
-        wake(saga, false);
+        runTimer(saga);
       }
+    }
+  }
+
+  /** A timer that has run must have moved or gone, or it would stay ahead of all the others. */
+  private void runTimer(RunningSaga saga) {
+    long due = saga.wakeAt;
+    wake(saga, false);
+    if (!saga.ended() && saga.wakeAt == due) {
+      machine.putOffStuckTimer(saga);
     }
   }
 
@@ -640,7 +649,7 @@ public final class SagaEngine {
   private void wakeOldestAside() {
     Address address = store.release();
     if (address != null) {
-      wake(running(address), false);
+      runTimer(running(address));
     }
   }
 

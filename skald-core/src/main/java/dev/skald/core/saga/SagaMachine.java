@@ -19,12 +19,16 @@ import dev.skald.model.wire.Output;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes sagas forward or back. Each entry point records one event and then calls {@link #proceed},
  * which does all that has become possible and saves the saga, within the same batch.
  */
 final class SagaMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(SagaMachine.class);
+
   private final TurnContext context;
   private final SagaStore store;
   private final SagaJournal journal;
@@ -388,6 +392,9 @@ final class SagaMachine {
 
   /** Acts on whatever is due, or on every retry if an operator has asked for that. */
   void wake(RunningSaga saga, boolean retryNow) {
+    if (saga.status == SagaRow.Status.COMPENSATING) {
+      saga.stall = ""; // Only a stuck timer stalls such a saga as a whole.
+    }
     expire(saga);
     int resentBytes = 0;
     for (int i = saga.branches.size() - 1; i >= 0; i--) {
@@ -408,6 +415,15 @@ final class SagaMachine {
       tryNext(saga);
     }
     proceed(saga);
+  }
+
+  /** Lists a saga whose timer has run and not moved, and tries it again later. */
+  void putOffStuckTimer(RunningSaga saga) {
+    LOG.error(
+        "A timer of a saga of {} did not move, which is a bug in Skald; please report it.",
+        saga.address.type());
+    stall(saga, "its timer has run and is still due, which is a bug in Skald");
+    store.saveUntilRetry(saga);
   }
 
   private void stopWaiting(RunningSaga saga, int index) {
@@ -578,7 +594,10 @@ final class SagaMachine {
   }
 
   private void planFailed(RunningSaga saga, String step, Failure failure) {
-    if (failure.code() == ResultCode.REFUSED) {
+    if (failure.code() == ResultCode.REFUSED && saga.status == SagaRow.Status.FINISHING) {
+      stall(
+          saga, "its plan refused " + step + " after its point of no return: " + failure.reason());
+    } else if (failure.code() == ResultCode.REFUSED) {
       decideToUndo(saga, step, failure.reason());
     } else if (failure.needsAnotherBuild()) {
       stall(saga, failure.reason());

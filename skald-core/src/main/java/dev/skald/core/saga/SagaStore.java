@@ -293,8 +293,17 @@ final class SagaStore {
     }
   }
 
+  /** Saves a spilled saga with a timer for its retry, whatever else seems to be due. */
+  void saveUntilRetry(RunningSaga saga) {
+    saveAsRows(saga, saga.retryAt);
+  }
+
   private void saveAsRows(RunningSaga saga) {
-    setTimer(saga, saga.nextWake());
+    saveAsRows(saga, saga.nextWake());
+  }
+
+  private void saveAsRows(RunningSaga saga, long wake) {
+    setTimer(saga, wake);
     setListing(saga, saga.stalled(false)); // A stalled call is listed by itself, with its key.
     rows.put(saga.key(), saga);
   }

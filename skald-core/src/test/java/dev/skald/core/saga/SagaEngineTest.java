@@ -42,6 +42,7 @@ import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.SlowCode;
+import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.deploy.Agreement;
@@ -50,6 +51,7 @@ import dev.skald.model.json.Json;
 import dev.skald.model.wire.Output;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
@@ -150,6 +152,21 @@ public class SagaEngineTest {
                         plan.step("back", (booking, done) -> new Seat.Hold().to(booking.back()));
                         return plan.step("pay", (booking, done) -> new Bank.Pay());
                       }))
+              .saga(
+                  Saga.of(
+                      "hold",
+                      String.class,
+                      plan -> plan.awaitSignal("paid", String.class, Duration.ofSeconds(1))))
+              .saga(
+                  Saga.of(
+                      "pair",
+                      String.class,
+                      plan -> {
+                        plan.awaitSignal("paid", String.class, Duration.ofHours(1));
+                        return plan.all(
+                            "hold",
+                            (input, done) -> Collections.nCopies(2, new Seat.Hold().to("1A")));
+                      }))
               .saga(paidAfter("held", new Seat.Hold().to("1A")))
               .saga(paidAfter("assigned", new Seat.Assign().to("1A")))
               .saga(
@@ -211,6 +228,46 @@ public class SagaEngineTest {
 
     assertThat(calls.added).hasSize(2);
     assertThat(sagas.isBeingUndone(calls.added.getLast())).isFalse();
+  }
+
+  private Address begin(String type, String id) throws Failure {
+    Request.Start start = Request.start(type, id, Json.write(""), 0);
+    sagas.start(start.address(), start, 0, answer -> {});
+    return start.address();
+  }
+
+  @Test
+  void aTimerThatDoesNotMoveListsItsSagaAndHoldsUpNoOther() throws Failure {
+    Address stuck = begin("hold", "stuck");
+    // No plan allows this, and so nothing ends the wait when it is due.
+    SagaStore.spilled(context.rows, stuck).become(SagaRow.Status.FINISHING);
+    shard.beginRound(context, 10);
+    Address later = begin("hold", "later");
+
+    shard.beginRound(context, 2000);
+    sagas.runTimers();
+
+    assertThat(sagas.anyTimerDue()).isFalse();
+    assertThat(SagaStore.stored(context.rows, later).status).isEqualTo(SagaRow.Status.COMPENSATED);
+    assertThat(context.stalledWork.find(stuck, StalledWork.Kind.SAGA, "").reason())
+        .contains("still due");
+  }
+
+  @Test
+  void aStepThatWillNotBeSentAgainHasNoTimer() throws Failure {
+    Address pair = begin("pair", "p");
+    sagas.signal(Request.signal("pair", "p", "paid", Json.write("")));
+    RunningSaga saga = SagaStore.spilled(context.rows, pair);
+    byte[] deferral =
+        new Output(8).string("it needs another build").bytes(Json.write("")).toBytes();
+    sagas.receive(
+        new Envelope.StepReply(
+            pair, saga.keyOf(1), Envelope.StepReply.Kind.DEFERRED, "hold", deferral));
+    sagas.cancel(Request.cancel("pair", "p"));
+
+    shard.beginRound(context, 5000);
+
+    assertThat(sagas.anyTimerDue()).as("its undo awaits the other step's reply").isFalse();
   }
 
   @Test
