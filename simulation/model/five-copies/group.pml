@@ -29,7 +29,7 @@
 #define NO_PROOFS 18         /* A round needs every peer. */
 #define BAR_NEVER_FALLS 19   /* A replica that has joined begins no more rounds. */
 #define NO_LOST_PEERS 20     /* A replica that has lost its data goes by no such peer. */
-#define DEAD_BLOCK_RETURN 21 /* A return waits for followers that are out, too. */
+#define ALL_BLOCK_RETURN 21  /* A return waits for every follower that counts to catch up. */
 #define STORELESS_IS_BEST 22 /* A log without its store, which proves nothing, outranks those that do. */
 /* These are designs in clean-stop.pml that lose a commit. */
 #define RECORD_AT_BOTH 23    /* Both peers record a clean stop, and either can vouch for it. */

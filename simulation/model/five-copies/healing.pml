@@ -7,22 +7,27 @@
  *
  *   VICTIMS=n  Any n nodes have all the faults. Only they are left out.
  *   DEATHS=n   Up to n of those stay dead.
+ *   STUCK=1    A victim that has been emptied may answer, and yet never finish its copy.
  *   DOWN=1     The members in FIRST_OUT never run.
  */
 #ifndef DOWN
 #define DOWN 0
 #endif
+#ifndef STUCK
+#define STUCK 0
+#endif
 #define PASSES 6
 
-hidden byte dead, choice, live, pass, a, b, leader, topTerm, fit, waiting, healed;
+hidden byte dead, stuck, emptied, choice, live, pass, a, b, leader, topTerm, fit, waiting, healed;
 
 #define down (DOWN -> firstOut : 0)
 #define up(n) (!has(down, n))
 
-/* Any other choice blocks. */
+/* Any other choice blocks. Where nodes die during a move, the old group must be able to bear that. */
 inline chooseVictims() {
   select (victims : 0 .. (1 << NODES) - 1);
-  count(victims) == VICTIMS && (victims & DOWN * FIRST_OUT) == 0
+  count(victims) == VICTIMS && (victims & DOWN * FIRST_OUT) == 0 &&
+  (TO == 0 || DEATHS == 0 || 2 * count(victims & FROM) < count(FROM))
 }
 
 /* Each replica that has not caught up begins a round, and asks twice in case a report voids it. */
@@ -78,7 +83,7 @@ inline healLogs() {
   for (waiting : 0 .. r[leader].length + 1) {
     for (b : 0 .. NODES - 1) {
       if
-      :: has(live, b) && peers(leader, b) && joined(b) && r[leader].term >= r[b].term &&
+      :: has(live & ~stuck, b) && peers(leader, b) && joined(b) && r[leader].term >= r[b].term &&
          (position(b) != position(leader) || r[b].commit < r[leader].length || r[b].term < r[leader].term) ->
          appendEntries(leader, b)
       :: else
@@ -89,17 +94,17 @@ inline healLogs() {
 
 /*
  * Leaves out a member that does not answer appends, if a quorum of the others have caught up. Takes
- * back one that does, if every other follower that counts has caught up.
+ * back one that does, on the same condition.
  */
 inline healSet(p) {
   findMayChange(leader, p);
   fit = 0;
   for (b : 0 .. NODES - 1) { fit = fit | (has(live, b) && r[b].caughtUp -> only(b) : 0) }
-  waiting = group(leader) & ~fit & ~only(p) & (FLAW == DEAD_BLOCK_RETURN -> 255 : ~out);
+  waiting = (FLAW == ALL_BLOCK_RETURN -> group(leader) & ~fit & ~out : 0);
   if
   :: enough && p != leader && has(group(leader), p) &&
-     (has(live, p) && joined(p) -> has(out, p) && waiting == 0 :
-      !has(out, p) && count(fit & group(leader) & ~out) >= quorum(leader)) -> changeSet(leader, p)
+     count(fit & group(leader) & ~out) >= quorum(leader) &&
+     (has(live, p) && joined(p) -> has(out, p) && waiting == 0 : !has(out, p)) -> changeSet(leader, p)
   :: else
   fi
 }
@@ -114,7 +119,7 @@ inline healMove() {
 }
 
 inline heal() {
-  printf("-- healing, with the nodes %d dead\n", dead);
+  printf("-- healing, with the nodes %d dead and %d stuck\n", dead, stuck);
   live = ~dead; healed = 0; pass = 0;
   do
   :: !healed && pass < PASSES * NODES ->
@@ -130,7 +135,7 @@ inline heal() {
         healed = r[leader].commit == r[leader].length && lastTerm(leader) == r[leader].term &&
                  out == (dead & group(leader)) && !ended(leader);
         for (b : 0 .. NODES - 1) {
-          healed = healed && (!has(live & group(leader), b) || (r[b].caughtUp && position(b) == position(leader)))
+          healed = healed && (!has(live & ~stuck & group(leader), b) || (r[b].caughtUp && position(b) == position(leader)))
         }
         for (a : 0 .. NODES - 1) { healSet(a) }
      :: else
@@ -149,9 +154,17 @@ inline checkHealing() {
     if
     :: (choice & ~victims) == 0 && count(choice) <= DEATHS && ((choice & witnesses) == 0 || FLAW == WITNESS_DIES) ->
        dead = choice | down;
-       c_code { SAVE(); };
-       heal();
-       c_code { RESTORE(); }
+       emptied = 0;
+       for (a : 0 .. NODES - 1) { emptied = emptied | (STUCK && r[a].lost && r[a].length == 0) << a }
+       emptied = emptied & ~dead;
+       stuck = 0;
+       do /* Every subset of those, beginning with none. */
+       :: c_code { SAVE(); };
+          heal();
+          c_code { RESTORE(); };
+          stuck = (stuck - emptied) & emptied;
+          if :: stuck == 0 -> break :: else fi
+       od
     :: else
     fi
   }

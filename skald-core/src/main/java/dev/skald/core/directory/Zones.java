@@ -1,0 +1,78 @@
+package dev.skald.core.directory;
+
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.ShardSpec;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Counts some nodes by zone, to tell how well they could hold a shard. A shard's <b>excess</b> is
+ * the number of its copies that their zones hold beyond those that it can do without. With none, it
+ * outlasts any zone. A node that has no zone is a zone of its own.
+ */
+final class Zones {
+  private final Map<String, Integer> sizes = new HashMap<>();
+  private final int copies;
+
+  /** The most copies that one zone may hold. */
+  private final int limit;
+
+  private int unzoned;
+  private int total;
+
+  Zones(int copies) {
+    this.copies = copies;
+    limit = copies - ShardSpec.quorumOf(copies);
+  }
+
+  static Zones of(Collection<NodeSpec> nodes, int copies) {
+    Zones zones = new Zones(copies);
+    nodes.forEach(node -> zones.count(node, 1));
+    return zones;
+  }
+
+  /** Counts the node in, or with -1 out. */
+  void count(NodeSpec node, int sign) {
+    total += sign;
+    if (node.zone().isEmpty()) {
+      unzoned += sign;
+    } else {
+      sizes.merge(node.zone(), sign, Integer::sum);
+    }
+  }
+
+  /** The least excess of any shard on these nodes. */
+  int leastExcess() {
+    return Math.max(0, Math.min(copies, total) - places(1));
+  }
+
+  /** How many copysets of that excess, with no node in common, these nodes can form. */
+  int copysets(int excess) {
+    int sets = total / copies;
+    while (places(sets) < sets * (copies - excess)) {
+      sets--;
+    }
+    return sets;
+  }
+
+  /** As {@link #copysets}, without some of the nodes. */
+  int copysetsWithout(List<NodeSpec> taken, int excess) {
+    taken.forEach(node -> count(node, -1));
+    int sets = copysets(excess);
+    taken.forEach(node -> count(node, 1));
+    return sets;
+  }
+
+  /** Whether so many copysets could use this node, even without the others that are taken. */
+  boolean scarce(NodeSpec node, List<NodeSpec> taken, int sets) {
+    long gone = taken.stream().filter(other -> other.zone().equals(node.zone())).count();
+    return node.zone().isEmpty() || sizes.getOrDefault(node.zone(), 0) - gone <= sets * limit;
+  }
+
+  /** How many of the nodes so many copysets can take with no excess. */
+  private int places(int sets) {
+    return unzoned + sizes.values().stream().mapToInt(size -> Math.min(size, sets * limit)).sum();
+  }
+}

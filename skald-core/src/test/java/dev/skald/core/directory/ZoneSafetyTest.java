@@ -1,0 +1,142 @@
+package dev.skald.core.directory;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.cluster.NodeSpec.State;
+import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
+import dev.skald.core.directory.PaperCluster.Site;
+import dev.skald.testsupport.Cases;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No zone holds enough of a shard's copies to stop it, if any layout avoids that. */
+class ZoneSafetyTest {
+  @Test
+  void itHoldsFromTheFoundingThroughDeathsGrowthDrainsAndResizes() {
+    Cases.check(
+        150,
+        any -> {
+          PaperCluster cluster = anyCluster(any);
+          assertSafeIfPossible(cluster);
+          for (int event = 0; event < 8; event++) {
+            disturb(cluster, any);
+
+            settleWithoutExposingAShard(cluster);
+
+            assertSafeIfPossible(cluster);
+            cluster.failOver();
+            assertThat(cluster.settle()).isZero();
+          }
+        });
+  }
+
+  @Test
+  void aClusterThatWasPlacedWithNoRegardToZonesMendsItself() {
+    Cases.check(
+        150,
+        any -> {
+          PaperCluster cluster = anyCluster(any);
+          int size = cluster.nodes.size();
+          cluster.topology = Topology.even(size, 3 * size, cluster.replicas);
+
+          settleWithoutExposingAShard(cluster);
+
+          assertSafeIfPossible(cluster);
+        });
+  }
+
+  @Test
+  void threeRacksDoNotDrawAMajorityIntoTheirRegion() {
+    PaperCluster cluster =
+        new PaperCluster(
+            10, 1, 5, n -> new Site("z" + "ababcababc".charAt(n), "r" + "1121131111".charAt(n), "m" + n));
+
+    assertThat(cluster.topology.shards()).allMatch(shard -> outlastsAnyZone(cluster, shard));
+  }
+
+  /** Zones differ in size, and in their numbers of racks. Half of the clusters share a machine. */
+  private static PaperCluster anyCluster(Cases any) {
+    int zones = any.between(2, 5);
+    int[] racks = IntStream.range(0, zones).map(zone -> any.between(1, 4)).toArray();
+    boolean oneMachine = any.below(2) == 0;
+    return new PaperCluster(
+        any.between(5, 24),
+        3,
+        3 + 2 * any.below(2),
+        node -> {
+          int zone = Math.min(any.below(zones), any.below(zones + 2));
+          return new Site("z" + zone, "r" + any.below(racks[zone]), oneMachine ? "m" : "m" + node);
+        });
+  }
+
+  private static void disturb(PaperCluster cluster, Cases any) {
+    int node = any.below(cluster.nodes.size());
+    boolean canSpareOne = members(cluster).size() > 5;
+    switch (any.below(5)) {
+      case 0 -> cluster.growTo(cluster.nodes.size() + any.between(1, 4));
+      case 1 -> cluster.replicas = 8 - cluster.replicas;
+      case 2 -> cluster.set(node, canSpareOne ? State.DRAINING : State.ACTIVE);
+      default -> {
+        cluster.dead.clear();
+        if (canSpareOne) {
+          cluster.dead.add(node);
+        }
+      }
+    }
+  }
+
+  private static void settleWithoutExposingAShard(PaperCluster cluster) {
+    boolean possible = safeLayoutExists(cluster);
+    for (int round = 0; round < 2000; round++) {
+      Topology before = cluster.topology;
+      if (!cluster.carryOutARound()) {
+        return;
+      }
+      for (ShardSpec shard : cluster.topology.shards()) {
+        ShardSpec was = before.shardOf(shard.id());
+        if (possible && outlastsAnyZone(cluster, was)) {
+          assertThat(outlastsAnyZone(cluster, shard)).as("%s, after %s", shard, was).isTrue();
+        }
+      }
+    }
+    throw new AssertionError("The orders never end");
+  }
+
+  private static void assertSafeIfPossible(PaperCluster cluster) {
+    boolean possible = safeLayoutExists(cluster);
+    int zones = sizes(cluster, members(cluster)).size();
+    for (ShardSpec shard : cluster.topology.shards()) {
+      assertThat(shard.nodes()).hasSize(cluster.replicas);
+      assertThat(outlastsAnyZone(cluster, shard)).as("%s", shard).isEqualTo(possible);
+      assertThat(sizes(cluster, shard.nodes())).hasSizeGreaterThanOrEqualTo(Math.min(2, zones));
+    }
+  }
+
+  private static boolean safeLayoutExists(PaperCluster cluster) {
+    return sizes(cluster, members(cluster)).values().stream()
+            .mapToLong(size -> Math.min(size, cluster.replicas / 2))
+            .sum()
+        >= cluster.replicas;
+  }
+
+  private static boolean outlastsAnyZone(PaperCluster cluster, ShardSpec shard) {
+    return sizes(cluster, shard.nodes()).values().stream().allMatch(n -> n <= shard.spareMembers());
+  }
+
+  private static List<Integer> members(PaperCluster cluster) {
+    return cluster.nodes.stream()
+        .filter(node -> node.takesReplicas() && !cluster.dead.contains(node.id()))
+        .map(NodeSpec::id)
+        .toList();
+  }
+
+  private static Map<String, Long> sizes(PaperCluster cluster, List<Integer> nodes) {
+    return nodes.stream().collect(groupingBy(node -> cluster.nodes.get(node).zone(), counting()));
+  }
+}
