@@ -137,6 +137,10 @@ final class LostNodes {
           409,
           "At least half of the nodes with replicas must remain, since the others may only be cut off from these. Restore a backup instead");
     }
+    String shortage = shortage(lost, latestMap(witnesses.values()));
+    if (shortage != null) {
+      return Answer.problem(409, shortage);
+    }
     History history = latestOf(witnesses);
     List<ShardSpec> news = notKnownToAll(witnesses.values());
     List<Integer> told = others;
@@ -182,17 +186,21 @@ final class LostNodes {
         .orElse(History.FIRST);
   }
 
-  /** The latest account of each shard on which the witnesses differ. */
-  private List<ShardSpec> notKnownToAll(Collection<Testimony> witnesses) {
+  private Topology latestMap(Collection<Testimony> witnesses) {
     Topology latest = node.host.clusterMap().founding();
     for (Testimony witness : witnesses) {
       latest = latest.with(witness.shards());
     }
+    return latest;
+  }
+
+  /** The latest account of each shard on which the witnesses differ. */
+  private List<ShardSpec> notKnownToAll(Collection<Testimony> witnesses) {
     Map<ShardSpec, Long> knownTo =
         witnesses.stream()
             .flatMap(witness -> witness.shards().stream())
             .collect(Collectors.groupingBy(shard -> shard, Collectors.counting()));
-    return latest.shards().stream()
+    return latestMap(witnesses).shards().stream()
         .filter(shard -> shard.epoch() > 0 && knownTo.getOrDefault(shard, 0L) < witnesses.size())
         .toList();
   }
@@ -213,6 +221,23 @@ final class LostNodes {
         ? null
         : "All the other nodes must answer, and these do not: %s. Start them, or name them as lost too"
             .formatted(String.join(", ", namesOf(silent)));
+  }
+
+  /**
+   * A shard elects no leader without a quorum of its members, whoever is given up. If any would
+   * lack one, this says which of the lost nodes must first be replaced by empty ones.
+   */
+  private @Nullable String shortage(List<Integer> lost, Topology topology) {
+    List<Integer> gone = new ArrayList<>(lost);
+    for (ShardSpec shard : topology.shards()) {
+      List<Integer> its = gone.stream().filter(shard::isOn).toList();
+      gone.removeAll(its.subList(0, Math.max(0, its.size() - shard.spareMembers())));
+    }
+    return gone.size() == lost.size()
+        ? null
+        : ("Nothing was done, since a shard would be left without a majority. First start %s again, with an empty data folder, on any machine. Then name only %s")
+            .formatted(
+                String.join(", ", namesOf(without(lost, gone))), String.join(",", namesOf(gone)));
   }
 
   /** A few nodes that are cut off could otherwise give up the rest, which may be serving. */

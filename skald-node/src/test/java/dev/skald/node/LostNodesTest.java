@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -81,6 +82,7 @@ class LostNodesTest {
   void everyOtherNodeMustAnswerOrBeNamedAsLost(@TempDir Path dir) throws Exception {
     ClusterSetup.onLoopback(5, TestLoops.freePorts())
         .shards(5)
+        .copies(5)
         .set("loops", "1")
         .set("memory", "768MiB")
         .write(dir);
@@ -104,6 +106,35 @@ class LostNodesTest {
             assertThat(send(first, "POST", "/v1/admin/assume-lost/n4,n5").body())
                 .contains("\"told\":[\"n1\",\"n2\",\"n3\"]"));
     assertThat(send(first, "GET", "/v1/admin/node").body()).contains("(gave up n4, then n5");
+  }
+
+  @Test
+  void aShardsMajorityIsNotGivenUpUntilEmptyNodesMakeItUp(@TempDir Path dir) throws Exception {
+    ClusterSetup.onLoopback(6, TestLoops.freePorts())
+        .shards(2)
+        .set("shardsPerNode", "0")
+        .set("loops", "1")
+        .set("memory", "768MiB")
+        .write(dir);
+    NodeConfig config = NodeConfig.load(ClusterSetup.configFile(dir, 0));
+    List<Integer> lost = config.topology().shards().getLast().nodes().subList(1, 3);
+    IntStream.range(0, 6).filter(node -> !lost.contains(node)).forEach(node -> start(dir, node));
+    String empty = "n" + (lost.getFirst() + 1);
+    String other = "n" + (lost.getLast() + 1);
+    Skald first = nodes.getFirst();
+
+    eventually(
+        () ->
+            assertThat(send(first, "POST", "/v1/admin/assume-lost/" + empty + "," + other).body())
+                .contains("First start " + empty + " again", "name only " + other));
+    assertThat(send(first, "GET", "/v1/admin/node").body()).doesNotContain("gave up");
+
+    start(dir, lost.getFirst());
+    eventually(
+        () ->
+            assertThat(send(first, "POST", "/v1/admin/assume-lost/" + other).body())
+                .contains("\"told\""));
+    eventually(() -> assertThat(nodes).allMatch(Skald::healthy));
   }
 
   private Skald start(Path dir, int node) {
