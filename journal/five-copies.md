@@ -16,7 +16,7 @@ A group has n = 3, 4 or 5 members, and its quorum q is 2, 3 or 3. Four is only a
 2. Up to n − q members may be out. Each `Exclusion` entry names the whole set, and differs from the last by one member. The leader logs one only when the last has committed, and so has an entry of its own term. A new generation starts with nobody out.
 3. A log **counts** a member only if its last committed set and every later set leave that member in. A member that its own log does not count does not campaign. A leader sends such a member only committed entries.
 4. A log **proves** a member out only if all of those sets leave it out. No replica says so of itself, and one without its store proves nothing.
-5. The leader leaves out a member that does not answer appends, if q members that count have caught up, itself included. Answering probes is not enough. It takes one back when that answers, and every other follower **that counts** has caught up.
+5. The leader leaves out a member that does not answer appends, if q members that count have caught up, itself included. Answering probes is not enough. It takes one back when that answers, [on the same condition](bugs/long-copy-keeps-member-out.md).
 
 ### The guard
 
@@ -33,7 +33,7 @@ A lost store's [tail](handing-over-a-tail.md) and a leader's [withdrawal of its 
 
 ### Changing size
 
-12. The next group is any live members, plus at most one newcomer. So a shard grows 3, 4, 5, and with two dead it goes to four and then to five. Every change of the set is a new generation, even one that only drops a member.
+12. The next group is any live members, plus at most one newcomer. With two dead, a shard goes to four and then to five. Only [a group of three that grows](bugs/growth-loses-zone-tolerance.md) takes two newcomers at once. Every change of the set is a new generation, even one that only drops a member.
 13. The next group is announced when **its own quorum** holds the last batch. As today, the announcer first waits a while for all, and a newcomer counts only by saving its map and announcing. Founders and the gap in terms stay as they are.
 14. A move between three and four bears **one** bad disk. Growth bears a second only once every member has saved the new map.
 

@@ -128,6 +128,25 @@ class ZonesTest {
   }
 
   @Test
+  void aZoneMayBeLostAsSoonAsAShardHasMoreThanThreeCopies() {
+    Stage.play(
+        layout(6, 1),
+        stage -> {
+          stage.append("tape", 1, 1);
+          stage.client.askOk(Request.cluster("replicas", "5", Bytes.EMPTY));
+          stage.await(() -> stage.cluster.topology().shardOf(0).nodes().size() > 3);
+          List<Integer> holders = stage.cluster.topology().shardOf(0).nodes();
+          assertThat(holders).hasSize(5);
+
+          int zone = holders.getLast() % 3;
+          List.of(zone, zone + 3).forEach(node -> stage.cluster.node(node).losePower());
+
+          stage.append("tape", 2, 2);
+          assertThat(stage.marks("tape")).isEqualTo(Stage.upTo(2));
+        });
+  }
+
+  @Test
   void aRebuildIsRefusedUnlessThreeNodesAreLeft() {
     Stage.play(
         layout(3, SHARDS),

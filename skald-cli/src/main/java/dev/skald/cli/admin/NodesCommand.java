@@ -6,6 +6,7 @@ import dev.skald.cli.remote.Screen.Column;
 import dev.skald.cli.remote.Text;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
+import dev.skald.core.directory.Zones;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -58,6 +59,16 @@ public class NodesCommand extends ClusterCommand {
       screen.line(
           "%d have %s replicas on one machine, in one rack or in one zone."
               .formatted(crowded, answer.path("replicas").asInt(0) == 5 ? "three" : "two"));
+      List<String> zones =
+          answer
+              .path("nodes")
+              .valueStream()
+              .filter(
+                  node -> node.path("alive").asBoolean() && !node.path("router").asBoolean(false))
+              .filter(node -> node.path("state").asString().equals("active"))
+              .map(node -> node.path("zone").asString())
+              .toList();
+      Zones.warning(zones, answer.path("replicas").asInt(3)).ifPresent(screen::line);
     }
     for (JsonNode node : answer.path("nodes")) {
       if (node.path("passedOver").asBoolean()) {

@@ -1,7 +1,13 @@
 package dev.skald.cli.local;
 
 import dev.skald.cli.jvm.Example;
+import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
+import dev.skald.core.directory.Zones;
+import dev.skald.node.config.NodeConfig;
+import dev.skald.node.setup.ClusterSetup;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -27,6 +33,10 @@ public final class InitCommand extends FolderCommand {
     if (holders < cluster.nodes().size()) {
       say("Its routers are " + cluster.nodes().get(holders).name() + " and any after it.");
     }
+    ClusterMap map = NodeConfig.load(ClusterSetup.configFile(dir, 0)).clusterMap();
+    List<String> zones =
+        map.nodes().stream().filter(node -> !node.router()).map(NodeSpec::zone).toList();
+    Zones.warning(zones, map.founding().copies()).ifPresent(this::say);
     say(
         options.containers()
             ? "Start the nodes as docs/containers.md describes, and then run: skald found"

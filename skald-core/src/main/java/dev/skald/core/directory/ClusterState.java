@@ -76,6 +76,11 @@ record ClusterState(
   private static final int SAME_RACK = 11;
   private static final int SAME_ZONE = 1;
 
+  // A copy more than the shard can lose outweighs all pairs, and each outweighs four of the next.
+  private static final int EXCESS_IN_RACK = 11 * SAME_MACHINE + 11;
+  private static final int EXCESS_ON_MACHINE = 5 * EXCESS_IN_RACK;
+  private static final int EXCESS_IN_ZONE = 5 * EXCESS_ON_MACHINE;
+
   /** The same, but for where the shards are and what they weigh. */
   ClusterState with(Topology other, Weights weighed) {
     return new ClusterState(
@@ -205,34 +210,59 @@ record ClusterState(
             .allMatch(node -> shard.nodes().contains(node) ? live.contains(node) : takes(node));
   }
 
-  /** How badly replicas on these nodes would share their fate, or 0 if they would not. */
+  /**
+   * How badly replicas on these nodes would share their fate, or 0 if they would not. Their excess
+   * in zones comes before all else.
+   */
   int clashes(List<Integer> holders) {
+    int limit = holders.size() - ShardSpec.quorumOf(holders.size());
     int clashes = 0;
     for (int i = 1; i < holders.size(); i++) {
-      for (int j = 0; j < i; j++) {
-        clashes += clash(holders.get(i), holders.get(j));
-      }
+      clashes += clashesWith(holders.get(i), holders.subList(0, i), Math.max(1, limit));
     }
     return clashes;
   }
 
-  /** Whether one machine, rack or zone has more of the shard's replicas than it can do without. */
-  boolean crowded(ShardSpec shard) {
-    return shard.nodes().size() > 1
-        && shard.nodes().stream()
-            .anyMatch(
-                node ->
-                    shard.nodes().stream().filter(peer -> clash(node, peer) > 0).count()
-                        > shard.spareMembers());
+  /**
+   * What {@code node} adds to the {@link #clashes} of others, in a group that can lose {@code
+   * limit}. Racks in different zones may have one name.
+   */
+  int clashesWith(int node, List<Integer> others, int limit) {
+    NodeSpec one = nodes.get(node);
+    int inZone = 0;
+    int inRack = 0;
+    int onMachine = 0;
+    for (int peer : others) {
+      NodeSpec other = nodes.get(peer);
+      if (one.zone().equals(other.zone())) {
+        inZone += one.zone().isEmpty() ? 0 : 1;
+        inRack += !one.rack().isEmpty() && one.rack().equals(other.rack()) ? 1 : 0;
+      }
+      onMachine += one.machine().equals(other.machine()) ? 1 : 0;
+    }
+    return (inZone < limit ? 0 : EXCESS_IN_ZONE)
+        + (onMachine < limit ? 0 : EXCESS_ON_MACHINE)
+        + (inRack < limit ? 0 : EXCESS_IN_RACK)
+        + onMachine * SAME_MACHINE
+        + inRack * SAME_RACK
+        + inZone * SAME_ZONE;
   }
 
-  /** As {@link #clashes}, for two. Racks in different zones may have one name. */
-  int clash(int node, int peer) {
-    NodeSpec one = nodes.get(node);
-    NodeSpec other = nodes.get(peer);
-    boolean together = one.zone().equals(other.zone());
-    return (one.machine().equals(other.machine()) ? SAME_MACHINE : 0)
-        + (together && !one.rack().isEmpty() && one.rack().equals(other.rack()) ? SAME_RACK : 0)
-        + (together && !one.zone().isEmpty() ? SAME_ZONE : 0);
+  /** The excess in {@link Zones} that is part of so many {@link #clashes}. */
+  static int excessIn(int clashes) {
+    return clashes / EXCESS_IN_ZONE;
+  }
+
+  /** Whether one machine, rack or zone has more of the shard's replicas than it can do without. */
+  boolean crowded(ShardSpec shard) {
+    return clashes(shard.nodes()) >= EXCESS_IN_RACK;
+  }
+
+  /** The nodes that are to hold replicas. In an outage, that includes the dead. */
+  List<NodeSpec> members() {
+    boolean outage = massLoss();
+    return nodes.stream()
+        .filter(node -> node.takesReplicas() && (outage || !dead.contains(node.id())))
+        .toList();
   }
 }

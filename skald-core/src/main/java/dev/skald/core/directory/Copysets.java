@@ -19,6 +19,9 @@ import java.util.Set;
  * the cluster allows. A shard keeps to one copyset and the spares that are left over, so few sets
  * of deaths cost any shard its majority. It keeps the earlier copysets where it can, and then joins
  * the nodes that share the most data.
+ *
+ * <p>Every copyset has the least excess in {@link Zones} that any layout allows, whatever that
+ * costs in balance. Machines and racks come second.
  */
 final class Copysets {
   private static final int NONE = -1;
@@ -49,6 +52,12 @@ final class Copysets {
   /** The nodes of each copyset in which one is being relieved. */
   private final BitSet hosting = new BitSet();
 
+  private final Zones memberZones;
+  private final Zones spareZones;
+
+  /** Whether copysets take as few nodes as they can from the zones that limit their number. */
+  private boolean thrifty;
+
   private int tolerance = NONE;
 
   /** Prefers the {@code earlier} copysets to any others. */
@@ -56,6 +65,8 @@ final class Copysets {
     this.state = state;
     size = state.copies();
     failureDomains = new FailureDomains(size);
+    memberZones = new Zones(size);
+    spareZones = new Zones(size);
     copysetOf = new int[state.nodes().size()];
     Arrays.fill(copysetOf, NONE);
     state.nodes().forEach(node -> common.add(new HashMap<>()));
@@ -65,6 +76,7 @@ final class Copysets {
   /** Takes a node that is to hold replicas. */
   void enrol(int member) {
     failureDomains.add(state.nodes().get(member));
+    memberZones.count(state.nodes().get(member).zone(), 1);
     makeSpare(member);
   }
 
@@ -80,7 +92,9 @@ final class Copysets {
       domains.getLast().add(member);
     }
     neighbours.put(member, domains);
-    spares.add(member);
+    if (spares.add(member)) {
+      spareZones.count(node.zone(), 1);
+    }
   }
 
   /** Takes note of where a shard is. */
@@ -94,7 +108,7 @@ final class Copysets {
   /**
    * Forms one more copyset, or says that it is done. It accepts worse separation only while most
    * nodes are spare, since a zone with so few nodes would give each over twice its share. It begins
-   * again if that would leave a copyset within one domain.
+   * again if that would leave a copyset within one domain, or if it has used up a zone too soon.
    */
   boolean formNext() {
     if (spares.size() < size) {
@@ -103,6 +117,15 @@ final class Copysets {
     List<Integer> copyset = new ArrayList<>();
     while (copyset.size() < size) {
       copyset.add(bestToJoin(copyset));
+    }
+    int leastExcess = memberZones.leastExcess();
+    if (excess(copyset) > leastExcess) {
+      if (thrifty || all.size() == memberZones.copysets(leastExcess)) {
+        return false;
+      }
+      thrifty = true;
+      disband();
+      return true;
     }
     boolean mostAreSpare = spares.size() > size * all.size();
     FailureDomains.Domain confining = failureDomains.confining(copyset);
@@ -129,6 +152,7 @@ final class Copysets {
   }
 
   private void disband() {
+    spares.forEach(spare -> spareZones.count(state.nodes().get(spare).zone(), -1));
     spares.clear();
     neighbours.keySet().stream().sorted().toList().forEach(this::makeSpare);
     all.clear();
@@ -140,8 +164,24 @@ final class Copysets {
   private boolean mayKeep(List<Integer> nodes) {
     return nodes.size() == size
         && spares.containsAll(nodes)
+        && excess(nodes) == memberZones.leastExcess()
         && failureDomains.confining(nodes) == null
-        && dominant.stream().allMatch(domain -> failureDomains.outside(domain, nodes) <= 1);
+        && dominant.stream().allMatch(domain -> failureDomains.outside(domain, nodes) <= 1)
+        && (!thrifty
+            || spareZones.copysetsWithout(specsOf(nodes), excess(nodes)) >= copysetsAfterNext());
+  }
+
+  private int excess(List<Integer> nodes) {
+    return ClusterState.excessIn(state.clashes(nodes));
+  }
+
+  /** How many the spares could form besides the next one. */
+  private int copysetsAfterNext() {
+    return spareZones.copysets(memberZones.leastExcess()) - 1;
+  }
+
+  private List<NodeSpec> specsOf(List<Integer> nodes) {
+    return nodes.stream().map(state.nodes()::get).toList();
   }
 
   /** For how many dominant domains the node would be the copyset's second from outside. */
@@ -168,15 +208,18 @@ final class Copysets {
   private int bestToJoin(List<Integer> copyset) {
     int best = NONE;
     long[] bestRank = {Long.MAX_VALUE};
+    List<NodeSpec> taken = specsOf(copyset);
+    int later = thrifty ? copysetsAfterNext() : 0;
     for (int node : spares) {
-      int clashes = 0;
+      int clashes = state.clashesWith(node, copyset, size / 2);
       double shared = 0;
       for (int member : copyset) {
-        clashes += state.clash(node, member);
         shared += common.get(member).getOrDefault(node, 0.0);
       }
       List<Set<Integer>> near = neighbours.getOrDefault(node, List.of());
       long[] rank = {
+        ClusterState.excessIn(clashes),
+        thrifty && spareZones.scarce(state.nodes().get(node), taken, later) ? 1 : 0,
         waste(node, copyset),
         clashes,
         -near.get(0).size(),
@@ -201,6 +244,7 @@ final class Copysets {
     for (int node : copyset) {
       copysetOf[node] = all.size();
       spares.remove(node);
+      spareZones.count(state.nodes().get(node).zone(), -1);
       neighbours.getOrDefault(node, List.of()).forEach(domain -> domain.remove(node));
     }
     if (copyset.stream().anyMatch(node -> state.nodes().get(node).relief().underWay())) {

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The machines, racks and zones of the nodes that are to hold replicas. */
+/** The machines and racks of the nodes that are to hold replicas. */
 final class FailureDomains {
-  /** One machine, rack or zone. */
+  /** One machine or rack. */
   static final class Domain {
     private int members;
   }
@@ -28,9 +28,6 @@ final class FailureDomains {
 
   void add(NodeSpec node) {
     List<Domain> own = new ArrayList<>();
-    if (!node.zone().isEmpty()) {
-      own.add(enter(List.of("zone", node.zone())));
-    }
     if (!node.rack().isEmpty()) {
       own.add(enter(List.of("rack", node.zone(), node.rack())));
     }

@@ -92,12 +92,7 @@ final class Plan {
     this.underWay = underWay;
     this.shardsPerNode = shardsPerNode;
     rebuildsHeld = state.massLoss();
-    members =
-        state.nodes().stream()
-            .filter(NodeSpec::takesReplicas)
-            .map(NodeSpec::id)
-            .filter(node -> rebuildsHeld || !state.dead().contains(node))
-            .toList();
+    members = state.members().stream().map(NodeSpec::id).toList();
     leaders = (int) members.stream().filter(state::meantToLead).count();
     copysets = new Copysets(state, earlier.copysets());
     // A node is meant to have a loop for each shard that it leads.
@@ -270,15 +265,23 @@ final class Plan {
     }
   }
 
-  /** Adds the replicas that are lacking, as far as there are nodes to take them. */
+  /**
+   * Adds the replicas that are lacking, if there are nodes to take them all. Three never become
+   * just four, which bear no more deaths, and may not bear the loss of a zone.
+   */
   private void grow(Shard shard) {
+    if (shard.nodes.size() >= state.copies()
+        || shard.nodes.size() + takersOf(shard).size() < state.copies()) {
+      return;
+    }
     for (int size = shard.nodes.size(); size < state.copies(); size++) {
       Choice choice = new Choice();
       for (int node : takersOf(shard)) {
         List<Integer> next = Draft.adding(shard.nodes, node);
         int unproven = state.proven(node) ? 0 : 1;
         int fellows = copysets.fellows(node, shard.nodes);
-        choice.offer(shard, next, unproven, state.clashes(next), -fellows);
+        int clashes = state.clashesWith(node, shard.nodes, state.copies() / 2);
+        choice.offer(shard, next, unproven, clashes, -fellows);
       }
       choice.make();
     }

@@ -142,8 +142,9 @@ final class Rebalancer {
   }
 
   /**
-   * Replicas are copied one at a time, and stay apart on the way. Missing ones go first, and all at
-   * once, since a new group needs all its members.
+   * Replicas are replaced one at a time, and stay apart on the way. Missing ones go first, and all
+   * at once, since a new group needs all its members. Three become five in one step, since four in
+   * three zones would stop with one of them.
    */
   private static Order towards(Goal goal, ClusterState state) {
     ShardSpec shard = state.topology().shardOf(goal.shard().id());
@@ -155,20 +156,26 @@ final class Rebalancer {
     List<Integer> leavers =
         state.missingFirst(shard, Draft.without(nodes.reversed(), goal.nodes()));
     long missing = leavers.stream().filter(node -> state.missing(shard, node)).count();
-    boolean grows = missing == 0 && nodes.size() < goal.nodes().size();
-    List<Integer> staying =
-        Math.min(missing, shard.spareMembers()) > 1
-            ? Draft.without(nodes, leavers.subList(1, 2))
-            : nodes;
-    List<Integer> next =
-        newcomers.stream()
-            .map(
-                n ->
-                    grows
-                        ? Draft.adding(nodes, n)
-                        : Draft.replacing(staying, leavers.getFirst(), n))
-            .min(Comparator.comparingInt(state::clashes))
-            .orElseThrow();
+    List<List<Integer>> steps = new ArrayList<>();
+    if (missing == 0 && nodes.size() < goal.nodes().size()) {
+      for (int one : newcomers) {
+        List<Integer> grown = Draft.adding(nodes, one);
+        if (grown.size() == goal.nodes().size()) {
+          steps.add(grown);
+        } else {
+          Draft.without(newcomers, grown).forEach(other -> steps.add(Draft.adding(grown, other)));
+        }
+      }
+    } else {
+      List<Integer> staying =
+          Math.min(missing, shard.spareMembers()) > 1
+              ? Draft.without(nodes, leavers.subList(1, 2))
+              : nodes;
+      for (int leaver : missing == 0 ? leavers : leavers.subList(0, 1)) {
+        newcomers.forEach(newcomer -> steps.add(Draft.replacing(staying, leaver, newcomer)));
+      }
+    }
+    List<Integer> next = Collections.min(steps, Comparator.comparingInt(state::clashes));
     Collections.swap(next, 0, Math.max(0, next.indexOf(goal.nodes().getFirst())));
     return new Order(shard.id(), shard.epoch(), next);
   }

@@ -2,17 +2,17 @@ package dev.skald.core.directory;
 
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Counts some nodes by zone, to tell how well they could hold a shard. A shard's <b>excess</b> is
  * the number of its copies that their zones hold beyond those that it can do without. With none, it
  * outlasts any zone. A node that has no zone is a zone of its own.
  */
-final class Zones {
+public final class Zones {
   private final Map<String, Integer> sizes = new HashMap<>();
   private final int copies;
 
@@ -27,19 +27,30 @@ final class Zones {
     limit = copies - ShardSpec.quorumOf(copies);
   }
 
-  static Zones of(Collection<NodeSpec> nodes, int copies) {
+  /** Takes the zone of each node. */
+  static Zones of(List<String> ofNodes, int copies) {
     Zones zones = new Zones(copies);
-    nodes.forEach(node -> zones.count(node, 1));
+    ofNodes.forEach(zone -> zones.count(zone, 1));
     return zones;
   }
 
-  /** Counts the node in, or with -1 out. */
-  void count(NodeSpec node, int sign) {
+  /** What to tell an operator if no layout on nodes in these zones outlasts the loss of each. */
+  public static Optional<String> warning(List<String> ofNodes, int copies) {
+    if (copies == 1 || of(ofNodes, copies).leastExcess() == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "No layout on these nodes outlasts the loss of every zone. That takes "
+            + (copies == 3 ? "nodes in three zones." : "five nodes, with at most two in a zone."));
+  }
+
+  /** Counts a node in, or with -1 out. */
+  void count(String zone, int sign) {
     total += sign;
-    if (node.zone().isEmpty()) {
+    if (zone.isEmpty()) {
       unzoned += sign;
     } else {
-      sizes.merge(node.zone(), sign, Integer::sum);
+      sizes.merge(zone, sign, Integer::sum);
     }
   }
 
@@ -59,9 +70,9 @@ final class Zones {
 
   /** As {@link #copysets}, without some of the nodes. */
   int copysetsWithout(List<NodeSpec> taken, int excess) {
-    taken.forEach(node -> count(node, -1));
+    taken.forEach(node -> count(node.zone(), -1));
     int sets = copysets(excess);
-    taken.forEach(node -> count(node, 1));
+    taken.forEach(node -> count(node.zone(), 1));
     return sets;
   }
 

@@ -5,6 +5,7 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.context.Context;
 import dev.skald.core.replication.Replica;
 import dev.skald.core.state.Placement;
+import dev.skald.model.wire.Format;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +50,16 @@ public final class Mover {
 
   /** Asks for the shard to be on {@code nodes}, if it is still in {@code epoch}. */
   public void order(int epoch, List<Integer> nodes) {
+    List<Integer> newcomers = nodes.stream().filter(node -> !group.nodes().contains(node)).toList();
+    boolean onlyGrows = nodes.containsAll(group.nodes());
     if (mayHave(nodes.size())
         && nodes.stream().distinct().count() == nodes.size()
-        && nodes.stream().filter(node -> !group.nodes().contains(node)).count() <= 1) {
-      target = nodes;
+        && (newcomers.size() <= 1 || onlyGrows)) {
+      // An older release would announce a group on the word of two newcomers.
+      target =
+          newcomers.size() <= 1 || context.rows.writes(Format.V7)
+              ? nodes
+              : nodes.stream().filter(node -> !node.equals(newcomers.getLast())).toList();
       orderedEpoch = epoch;
       orderedAt = context.loop.millis();
     }
@@ -85,11 +92,11 @@ public final class Mover {
     ShardSpec current = recorded();
     if (context.loop.millis() - orderedAt > ORDER_MILLIS || current.epoch() != orderedEpoch) {
       target = null;
-      replica.setLearner(Replica.NOBODY);
+      replica.setLearners(List.of());
       return;
     }
     ShardSpec moved = current.movedTo(nodes);
-    reconfiguration.setLearner(nodes);
+    reconfiguration.setLearners(nodes);
     if (moved.generation() == current.generation()) {
       if (mayChange) {
         target = null;

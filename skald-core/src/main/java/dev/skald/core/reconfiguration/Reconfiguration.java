@@ -147,15 +147,15 @@ public final class Reconfiguration {
     return announced;
   }
 
-  /** Has the leader send its log to whichever of {@code nodes} is no member. */
-  void setLearner(List<Integer> nodes) {
-    int newcomer =
-        nodes.stream().filter(node -> !group.isOn(node)).findFirst().orElse(Replica.NOBODY);
-    replica.setLearner(newcomer);
-    if (newcomer != Replica.NOBODY && loop.millis() - invitedAt >= INVITATION_MILLIS) {
+  /** Has the leader send its log to those of {@code nodes} that are not members. */
+  void setLearners(List<Integer> nodes) {
+    List<Integer> newcomers = nodes.stream().filter(node -> !group.isOn(node)).toList();
+    replica.setLearners(newcomers);
+    if (!newcomers.isEmpty() && loop.millis() - invitedAt >= INVITATION_MILLIS) {
       invitedAt = loop.millis();
       Output frame = Frames.start(Frames.Kind.ADD_LEARNER, group.id(), 256);
-      loop.send(newcomer, env.clusterMap().about(group.id()).writeTo(frame).toBytes());
+      byte[] invitation = env.clusterMap().about(group.id()).writeTo(frame).toBytes();
+      newcomers.forEach(newcomer -> loop.send(newcomer, invitation));
     }
   }
 
@@ -214,14 +214,17 @@ public final class Reconfiguration {
     }
     ShardSpec moved = next.spec();
     if (replica.leader() == env.node()) {
-      setLearner(moved.nodes());
+      setLearners(moved.nodes());
     }
     poll(moved.nodes());
     List<Integer> held = moved.nodes().stream().filter(holders::contains).toList();
-    boolean enough = held.size() >= moved.quorum() && loop.millis() - endedAt >= TIMEOUT_MILLIS;
+    long members = held.stream().filter(group::isOn).count();
+    // A newcomer that announces can vouch only for itself, as another may yet delete its copy.
+    boolean enough =
+        members + Math.min(1, held.size() - members) >= moved.quorum()
+            && loop.millis() - endedAt >= TIMEOUT_MILLIS;
     // A term this high shows that this node was in the next group, and has lost its map.
-    if ((next.floor() > 0 && log.term() >= next.floor())
-        || (enough && held.stream().filter(group::isOn).count() >= moved.quorum())) {
+    if ((next.floor() > 0 && log.term() >= next.floor()) || (enough && members >= moved.quorum())) {
       announce(moved);
     } else if (enough) {
       byte[] goAhead = start(Frames.Kind.MOVE_POLL).bool(true).toBytes();

@@ -93,7 +93,7 @@ public final class Splitter {
 
   private void close() {
     closing = true;
-    replica.setLearner(Replica.NOBODY);
+    replica.setLearners(List.of());
     context.prepareSplit();
   }
 

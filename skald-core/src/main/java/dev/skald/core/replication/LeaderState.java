@@ -52,7 +52,7 @@ final class LeaderState implements Role {
   private final RaftLog log;
   private final AppendEncoder encoder;
   private final List<FollowerProgress> followers = new ArrayList<>();
-  private @Nullable FollowerProgress learner;
+  private final List<FollowerProgress> learners = new ArrayList<>();
 
   /** How many followers make a quorum with the leader. */
   private final int needed;
@@ -92,7 +92,7 @@ final class LeaderState implements Role {
 
   /** Commits are rare and urgent while a term opens, a group changes or leadership moves. */
   private boolean mayGather(int place) {
-    boolean urgent = log.committed() < firstIndex || transferee != null || learner != null;
+    boolean urgent = log.committed() < firstIndex || transferee != null || !learners.isEmpty();
     return !urgent && place >= 0 && !prompt[place];
   }
 
@@ -102,21 +102,27 @@ final class LeaderState implements Role {
   }
 
   FollowerProgress progress(int peer) {
-    return isLearner(peer) && learner != null
-        ? learner
-        : followers.get(context.peers.indexOf(peer));
+    int place = context.peers.indexOf(peer);
+    return place >= 0
+        ? followers.get(place)
+        : learners.stream().filter(learner -> learner.peer == peer).findFirst().orElseThrow();
   }
 
   boolean isLearner(int node) {
-    return learner != null && learner.peer == node;
+    return !learners.isEmpty() && learners.stream().anyMatch(learner -> learner.peer == node);
   }
 
-  void setLearner(int node) {
-    if (!isLearner(node)) {
-      if (learner != null) {
+  void setLearners(List<Integer> nodes) {
+    for (FollowerProgress learner : List.copyOf(learners)) {
+      if (!nodes.contains(learner.peer)) {
         learner.close();
+        learners.remove(learner);
       }
-      learner = node == NOBODY ? null : newProgress(node);
+    }
+    for (int node : nodes) {
+      if (!isLearner(node)) {
+        learners.add(newProgress(node));
+      }
     }
   }
 
@@ -131,7 +137,7 @@ final class LeaderState implements Role {
   LeaderContact contact() {
     int quietest = NOBODY;
     long heardAt = context.now();
-    boolean copying = learner != null && learner.copying();
+    boolean copying = learners.stream().anyMatch(FollowerProgress::copying);
     for (FollowerProgress follower : followers) {
       if (follower.contact.heardAt() < heardAt) {
         quietest = follower.peer;
@@ -227,8 +233,8 @@ final class LeaderState implements Role {
         follower.askSince(readRound);
       }
     }
-    if (learner != null) {
-      learner.send();
+    for (int i = 0; i < learners.size(); i++) {
+      learners.get(i).send();
     }
   }
 
@@ -294,11 +300,13 @@ final class LeaderState implements Role {
   }
 
   /**
-   * Whether a follower that counts has yet to catch up after a start. It may have cleared its log
-   * on the proof that {@code excluded} is out, and would need that proof again after another.
+   * Whether a quorum would need a follower that has yet to catch up after a start. It may have
+   * cleared its log on the proof that {@code excluded} is out, and would need that proof again
+   * after another.
    */
   private boolean needsProof(int excluded) {
-    return !log.inSync.counts(excluded) && count(other -> counts(other) && !other.caughtUp()) > 0;
+    return !log.inSync.counts(excluded)
+        && count(other -> counts(other) && other.caughtUp()) < needed;
   }
 
   private void excludeIfSilent(FollowerProgress follower) {
@@ -435,6 +443,6 @@ final class LeaderState implements Role {
   }
 
   private Stream<FollowerProgress> all() {
-    return Stream.concat(followers.stream(), Stream.ofNullable(learner));
+    return Stream.concat(followers.stream(), learners.stream());
   }
 }

@@ -293,8 +293,8 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public void setLearner(int node) {
-    ifLeading(leading -> leading.setLearner(node));
+  public void setLearners(List<Integer> nodes) {
+    ifLeading(leading -> leading.setLearners(nodes));
   }
 
   @Override

@@ -160,14 +160,14 @@ public interface Replica {
   /** Whether the entry at {@code position} was certainly not committed when this replica began. */
   boolean predates(Position position);
 
-  /** Whether {@code node} is a peer, or this leader's learner. */
+  /** Whether {@code node} is a peer, or one of this leader's learners. */
   boolean hears(int node);
 
   /**
-   * For the rest of this leadership, also sends the log to {@code node}, which is no member and
-   * counts for nothing. {@link #NOBODY} stops that.
+   * For the rest of this leadership, also sends the log to just these {@code nodes}, which are not
+   * members and count for nothing.
    */
-  void setLearner(int node);
+  void setLearners(List<Integer> nodes);
 
   /** Whether this replica leads, and {@code node} has just answered and is close behind. */
   boolean inStep(int node);

@@ -32,6 +32,7 @@ class FivePlacementTest {
     cluster.settle();
     assertLevel(cluster, 5);
     assertThat(cluster.copies).isBetween(2 * shards, 7 * shards / 2);
+    assertThat(cluster.mostCrowded).isZero();
 
     cluster.replicas = 3;
     cluster.copies = 0;
@@ -41,13 +42,13 @@ class FivePlacementTest {
   }
 
   @Test
-  void fewShardsHaveFourCopiesAtOnce() {
+  void noShardHasFourCopiesOnItsWayToFive() {
     PaperCluster cluster = new PaperCluster(20, Site::unlabelled);
     cluster.replicas = 5;
     while (cluster.carryOutARound()) {
       cluster.failOver();
       assertThat(cluster.topology.shards().stream().filter(shard -> shard.nodes().size() == 4))
-          .hasSizeLessThanOrEqualTo(10);
+          .isEmpty();
     }
     assertLevel(cluster, 5);
   }

@@ -119,8 +119,10 @@ final class PaperCluster {
     for (Order order : rebalancer.next(state, Map.of())) {
       ShardSpec shard = topology.shardOf(order.shard());
       orders++;
-      assertThat(Draft.without(order.nodes(), shard.nodes())).hasSizeLessThan(2);
-      copies += shard.nodes().containsAll(order.nodes()) ? 0 : 1;
+      int newcomers = Draft.without(order.nodes(), shard.nodes()).size();
+      assertThat(newcomers)
+          .isLessThanOrEqualTo(Math.max(1, order.nodes().size() - shard.nodes().size()));
+      copies += newcomers;
       changed.addAll(
           order.splits()
               ? List.of(shard.lowerHalf(), shard.upperHalf())

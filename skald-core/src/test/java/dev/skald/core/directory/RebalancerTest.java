@@ -162,14 +162,16 @@ class RebalancerTest {
   }
 
   @Test
-  void aZoneOfOneNodeIsNotGivenACopyOfEverything() {
+  void aThirdZoneOfOneNodeIsGivenACopyOfEverything() {
     PaperCluster cluster =
         new PaperCluster(30, id -> new Site(id < 30 ? "z" + id % 2 : "new", "", "m" + id));
     cluster.growTo(31);
 
     cluster.settle();
 
-    assertThat(cluster.fullest()).isLessThan(1.15);
+    assertThat(cluster.overview().crowdedShards()).isZero();
+    assertThat(cluster.overview().nodes().subList(0, 30)).allMatch(n -> n.share() < 1.5 / 15);
+    assertThat(cluster.busiest(ShardSpec::share)).isLessThan(1.4);
   }
 
   @ParameterizedTest

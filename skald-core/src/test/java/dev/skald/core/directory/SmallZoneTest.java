@@ -7,13 +7,11 @@ import org.junit.jupiter.api.Test;
 /** Placement when under a sixth of the nodes are outside the largest zone. */
 class SmallZoneTest {
   @Test
-  void smallZoneHoldsSomeShardsButNotAll() {
+  void noShardLiesWhollyInTheLargestZone() {
     PaperCluster cluster =
         new PaperCluster(7, node -> new PaperCluster.Site(node == 0 ? "b" : "a", "", "m" + node));
     cluster.settle();
 
-    var shards = cluster.topology.shards();
-    long confined = shards.stream().filter(shard -> !shard.isOn(0)).count();
-    assertThat(confined).isBetween(1L, shards.size() - 1L);
+    assertThat(cluster.topology.shards()).allMatch(shard -> shard.isOn(0));
   }
 }

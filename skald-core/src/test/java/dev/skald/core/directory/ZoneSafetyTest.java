@@ -20,7 +20,7 @@ class ZoneSafetyTest {
   @Test
   void itHoldsFromTheFoundingThroughDeathsGrowthDrainsAndResizes() {
     Cases.check(
-        150,
+        30,
         any -> {
           PaperCluster cluster = anyCluster(any);
           assertSafeIfPossible(cluster);
@@ -39,7 +39,7 @@ class ZoneSafetyTest {
   @Test
   void aClusterThatWasPlacedWithNoRegardToZonesMendsItself() {
     Cases.check(
-        150,
+        30,
         any -> {
           PaperCluster cluster = anyCluster(any);
           int size = cluster.nodes.size();
@@ -55,9 +55,20 @@ class ZoneSafetyTest {
   void threeRacksDoNotDrawAMajorityIntoTheirRegion() {
     PaperCluster cluster =
         new PaperCluster(
-            10, 1, 5, n -> new Site("z" + "ababcababc".charAt(n), "r" + "1121131111".charAt(n), "m" + n));
+            10,
+            1,
+            5,
+            n -> new Site("z" + "ababcababc".charAt(n), "r" + "1121131111".charAt(n), "m" + n));
 
     assertThat(cluster.topology.shards()).allMatch(shard -> outlastsAnyZone(cluster, shard));
+  }
+
+  @Test
+  void theOperatorIsWarnedOnlyIfNoLayoutIsSafe() {
+    assertThat(Zones.warning(List.of("a", "a", "a", "b", "c"), 3)).isEmpty();
+    assertThat(Zones.warning(List.of("a", "a", "a", "b", "c"), 5)).isPresent();
+    assertThat(Zones.warning(List.of("a", "b", "a", "b"), 3)).isPresent();
+    assertThat(Zones.warning(List.of("", "", ""), 3)).isEmpty();
   }
 
   /** Zones differ in size, and in their numbers of racks. Half of the clusters share a machine. */

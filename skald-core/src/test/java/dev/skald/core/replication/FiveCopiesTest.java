@@ -102,6 +102,22 @@ class FiveCopiesTest {
   }
 
   @Test
+  void aCopyThatNeverEndsDoesNotKeepAnotherOut() {
+    group.commit(3, 8);
+    sendEntriesOnlyTo(1, 2, 3);
+    group.restart(4, Machine.Backup.empty());
+    group.pass(1000);
+    group.isolate(3);
+    group.await(3000, () -> group.run(0).replica.describe().endsWith("with n4 left out"));
+
+    group.heal();
+    sendEntriesOnlyTo(1, 2, 3);
+    group.pass(1000);
+    group.kill(1);
+    group.commit(1, 8);
+  }
+
+  @Test
   void threeThatHaveLostTheirDisksWaitRatherThanLoseACommit() {
     sendEntriesOnlyTo(1, 2);
     group.commit(1, 8);
