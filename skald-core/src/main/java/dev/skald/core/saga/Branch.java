@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.state.WorkInvariant;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.deploy.Parts;
 import dev.skald.model.wire.Input;
@@ -41,7 +42,32 @@ final class Branch {
     /** It was refused, and the next round is not yet due. */
     RESTING,
     /** Its plan has yet to give the work of the round that is due. */
-    RESTED
+    RESTED;
+
+    /** Whether a branch may go from here to {@code next}. Nothing reopens one that is closed. */
+    boolean leadsTo(State next) {
+      return switch (next) {
+        case PENDING -> isUnanswered() || this == TO_RESEND;
+        case APPLIED -> isUnanswered() || this == FINISHING;
+        case TO_RESEND, IN_DOUBT, REFUSED -> this == PENDING;
+        case UNDOING ->
+            this == PENDING || this == APPLIED || this == TO_RESEND || this == TO_UNDO_AGAIN;
+        case TO_UNDO_AGAIN -> awaitsUndo();
+        case CLOSED -> this != CLOSED && this != TO_RESEND && this != FINISHING;
+        case FINISHING -> this == APPLIED;
+        case RESTING -> this == REFUSED;
+        case RESTED -> this == RESTING;
+      };
+    }
+
+    /** Whether its saga has yet to hear what became of its work. */
+    boolean isUnanswered() {
+      return this == PENDING || this == IN_DOUBT;
+    }
+
+    boolean awaitsUndo() {
+      return this == UNDOING || this == TO_UNDO_AGAIN;
+    }
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -66,7 +92,7 @@ final class Branch {
    */
   boolean onlyReads;
 
-  State state = State.PENDING;
+  private State state = State.PENDING;
   boolean hasDetail;
 
   /** A call's ticket, a signal's time-out, the end of a rest, or when to send again. */
@@ -174,8 +200,27 @@ final class Branch {
     return kind == Kind.SIGNAL || kind == Kind.OPTIONAL_SIGNAL;
   }
 
+  State state() {
+    return state;
+  }
+
+  void become(State next) {
+    if (!state.leadsTo(next)) {
+      throw WorkInvariant.BRANCH_TRANSITIONS.broken(next + " would follow " + state);
+    }
+    state = next;
+  }
+
+  /** A branch with the same place in its plan and the same target, and no past. */
+  Branch copyAs(State settled) {
+    Branch copy = new Branch(step, stage, kind, target);
+    copy.state = settled;
+    return copy;
+  }
+
+  /** As {@link #become}, and forgets its time and its failures. */
   void settle(State settled) {
-    state = settled;
+    become(settled);
     time = 0;
     failures = 0;
     stall = "";

@@ -45,18 +45,18 @@ record Compensator(
       if (replyIsDue
           && branch.stage == awaitedStage
           && branch.kind == Branch.Kind.OBJECT
-          && (branch.awaitsReply() || branch.state == Branch.State.APPLIED)) {
+          && (branch.awaitsReply() || branch.state() == Branch.State.APPLIED)) {
         awaited.add(branch.target);
-      } else if (branch.state == Branch.State.PENDING
-          || branch.state == Branch.State.APPLIED
-          || branch.state == Branch.State.TO_RESEND) {
+      } else if (branch.state() == Branch.State.PENDING
+          || branch.state() == Branch.State.APPLIED
+          || branch.state() == Branch.State.TO_RESEND) {
         if (!awaited.contains(branch.target)) {
           beginUndo(saga, i);
         }
-      } else if (branch.state == Branch.State.RESTING || Tries.canAdvance(branch)) {
+      } else if (branch.state() == Branch.State.RESTING || Tries.canAdvance(branch)) {
         Tries.close(branch);
       }
-      if (branch.state != Branch.State.CLOSED) {
+      if (branch.state() != Branch.State.CLOSED) {
         openStage = Math.max(openStage, branch.stage);
       }
     }
@@ -70,11 +70,11 @@ record Compensator(
       sendUndo(saga, index);
     } else if (branch.kind == Branch.Kind.CHILDREN) {
       family.undo(saga, index);
-    } else if (branch.isWait() || (branch.onlyReads && branch.state == Branch.State.APPLIED)) {
+    } else if (branch.isWait() || (branch.onlyReads && branch.state() == Branch.State.APPLIED)) {
       branch.settle(Branch.State.CLOSED);
     } else if (branch.onlyReads) {
       abandon(saga, index, Branch.State.CLOSED, "");
-    } else if (branch.state == Branch.State.APPLIED) {
+    } else if (branch.state() == Branch.State.APPLIED) {
       SagaStore.Detail detail = store.detail(saga, index);
       calls.add(
           service,
@@ -90,18 +90,18 @@ record Compensator(
                   saga.epoch)
               .traced(saga.trace),
           saga.phaseAt);
-      branch.state = Branch.State.UNDOING;
+      branch.become(Branch.State.UNDOING);
     } else if (calls.drop(service, branch.time, saga.keyOf(index))) {
       branch.settle(Branch.State.CLOSED);
       journal.branch(saga, index, Entry.Verdict.DROPPED, Bytes.EMPTY);
     } else {
-      branch.state = Branch.State.IN_DOUBT;
+      branch.become(Branch.State.IN_DOUBT);
     }
   }
 
   void sendUndo(RunningSaga saga, int index) {
     Branch branch = saga.branches.get(index);
-    branch.state = Branch.State.UNDOING;
+    branch.become(Branch.State.UNDOING);
     outbox.post(new Envelope.Undo(saga.address, branch.target, saga.keyOf(index), saga.epoch));
   }
 

@@ -36,14 +36,14 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
   void finishAll(RunningSaga saga) {
     for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
       if (saga.branches.get(i).kind == Branch.Kind.CHILDREN) {
-        saga.branches.get(i).state = Branch.State.FINISHING;
+        saga.branches.get(i).become(Branch.State.FINISHING);
         advance(saga, i);
       }
     }
   }
 
   void undo(RunningSaga saga, int index) {
-    saga.branches.get(index).state = Branch.State.UNDOING;
+    saga.branches.get(index).become(Branch.State.UNDOING);
     advance(saga, index);
   }
 
@@ -52,15 +52,15 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
     Branch branch = saga.branches.get(index);
     ChildRows children = childrenOf(saga, index);
     int share = window.join(saga.keyOf(index), children.count());
-    if (branch.state == Branch.State.PENDING) {
+    if (branch.state() == Branch.State.PENDING) {
       while (children.count(State.STARTED) < share && children.count(State.QUEUED) > 0) {
         startNext(saga, index, children);
       }
       if (children.count(State.PREPARED) == children.count()) {
         branch.settle(Branch.State.APPLIED);
       }
-    } else if (branch.state == Branch.State.FINISHING || branch.state == Branch.State.UNDOING) {
-      boolean undo = branch.state == Branch.State.UNDOING;
+    } else if (branch.state() == Branch.State.FINISHING || branch.state() == Branch.State.UNDOING) {
+      boolean undo = branch.state() == Branch.State.UNDOING;
       for (int next; children.count(State.TOLD) < share && (next = children.nextToTell()) >= 0; ) {
         Child child = children.get(next);
         if (child.state() != State.ENDED) {
@@ -174,10 +174,10 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
     int left = 0;
     for (int i = 0; saga.hasChildren && i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
-      if (branch.kind == Branch.Kind.CHILDREN && branch.state != Branch.State.APPLIED) {
+      if (branch.kind == Branch.Kind.CHILDREN && branch.state() != Branch.State.APPLIED) {
         ChildRows children = childrenOf(saga, i);
         left +=
-            branch.state == Branch.State.PENDING
+            branch.state() == Branch.State.PENDING
                 ? children.count() - children.count(State.PREPARED)
                 : children.started() - children.count(State.ENDED);
       }

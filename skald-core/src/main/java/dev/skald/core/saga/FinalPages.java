@@ -149,7 +149,7 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
         (branch.isSettled() ? branch : onceApplied(branch)).writeTo(out);
       }
       if (branch.isSettled()) {
-        saga.branches.set(index, copyOf(branch, Branch.State.CLOSED));
+        saga.branches.set(index, branch.copyAs(Branch.State.CLOSED));
       } else {
         stragglers.add(home);
       }
@@ -166,15 +166,9 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
    * its result. So mending it rewrites no page.
    */
   private static Branch onceApplied(Branch straggler) {
-    Branch applied = copyOf(straggler, Branch.State.APPLIED);
+    Branch applied = straggler.copyAs(Branch.State.APPLIED);
     applied.hasDetail = true;
     return applied;
-  }
-
-  private static Branch copyOf(Branch branch, Branch.State state) {
-    Branch copy = new Branch(branch.step, branch.stage, branch.kind, branch.target);
-    copy.settle(state);
-    return copy;
   }
 
   /** Whether it keeps failing, and no other try can take its place. */
@@ -229,7 +223,7 @@ record FinalPages(int done, int left, int first, List<Home> stragglers) {
                       .map(Home::place)
                       .collect(Collectors.toSet());
               for (int place = 0; place < branches.size(); place++) {
-                if (branches.get(place).state != Branch.State.CLOSED && !inRow.contains(place)) {
+                if (branches.get(place).state() != Branch.State.CLOSED && !inRow.contains(place)) {
                   found.accept(new Applied(branches.get(place), page, place));
                 }
               }

@@ -244,7 +244,7 @@ final class IndexedSagas implements Owners {
     List<String> signals = new ArrayList<>();
     for (Branch branch :
         saga instanceof RunningSaga running ? running.branches : List.<Branch>of()) {
-      if (branch.isWait() && branch.state == Branch.State.PENDING) {
+      if (branch.isWait() && branch.state() == Branch.State.PENDING) {
         signals.add(plan.step(branch.step).name());
       }
     }

@@ -163,7 +163,7 @@ final class Interventions {
 
   private static boolean awaits(RunningSaga saga, int step) {
     return saga.branches.stream()
-        .anyMatch(branch -> branch.step == step && branch.state == Branch.State.PENDING);
+        .anyMatch(branch -> branch.step == step && branch.state() == Branch.State.PENDING);
   }
 
   SagaRow cancel(Request.Cancel request) throws Failure {

@@ -186,7 +186,7 @@ record Launcher(
             step.body(),
             undoable,
             saga.epoch));
-    branch.state = Branch.State.PENDING;
+    branch.become(Branch.State.PENDING);
     return step.body().length;
   }
 
@@ -205,7 +205,7 @@ record Launcher(
       if (branch.kind == Branch.Kind.OBJECT && branch.stage >= firstStage) {
         // A callback may delete an object only once its key is free, so the two share a lane.
         Lane lane =
-            saga.hasCallback && branch.state == Branch.State.APPLIED ? Lane.EVENTS : saga.lane();
+            saga.hasCallback && branch.state() == Branch.State.APPLIED ? Lane.EVENTS : saga.lane();
         outbox.post(new Envelope.FreeKey(branch.target.hash(), saga.keyOf(i)), lane, false);
       }
     }

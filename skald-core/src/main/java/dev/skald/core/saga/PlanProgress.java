@@ -136,7 +136,7 @@ final class PlanProgress implements Progress {
       Branch branch = saga.branches.get(i);
       if (branch.step == step && branch.kind == Branch.Kind.CHILDREN) {
         reader.children().results(saga, model, i).forEach(results::add);
-      } else if (branch.step == step && branch.state != Branch.State.CLOSED) {
+      } else if (branch.step == step && branch.state() != Branch.State.CLOSED) {
         results.add(() -> decode(branch, branch.hasDetail ? reader.detailOf(saga, index) : null));
       }
     }

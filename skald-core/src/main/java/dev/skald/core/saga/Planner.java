@@ -207,7 +207,7 @@ final class Planner {
     for (int i = 0; i < saga.branches.size(); i++) {
       int index = i;
       Branch branch = saga.branches.get(i);
-      if (branch.hasDetail && branch.state == Branch.State.APPLIED) {
+      if (branch.hasDetail && branch.state() == Branch.State.APPLIED) {
         SagaStore.Detail detail = reader.detailOf(saga, index);
         if (SagaNeeds.needs(saga, branch, detail)
             && agreement.isLeaving(branch.part(detail.name()))) {
@@ -228,7 +228,7 @@ final class Planner {
     Set<Integer> asked = new HashSet<>();
     for (Branch branch : saga.branches) {
       if (branch.kind == Branch.Kind.OBJECT
-          && branch.state == Branch.State.APPLIED
+          && branch.state() == Branch.State.APPLIED
           && branch.tryNumber() == 0
           && asked.add(branch.step)) {
         List<Piece> sent =
@@ -414,7 +414,7 @@ final class Planner {
       calls += piece.branch().kind == Branch.Kind.CALL ? 1 : 0;
     }
     for (Branch branch : saga.branches) {
-      boolean refused = branch.state == Branch.State.CLOSED || Tries.canAdvance(branch);
+      boolean refused = branch.state() == Branch.State.CLOSED || Tries.canAdvance(branch);
       calls += branch.kind == Branch.Kind.CALL && !refused ? 1 : 0;
     }
     if (saga.branches.size() + pieces.size() > MAX_BRANCHES

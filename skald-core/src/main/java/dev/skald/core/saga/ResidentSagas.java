@@ -198,7 +198,7 @@ final class ResidentSagas extends Resident {
     saga.recordedStatus = saga.status;
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
-      branch.recordedState = branch.state;
+      branch.recordedState = branch.state();
       branch.recordedTime = branch.time;
     }
   }
@@ -251,7 +251,7 @@ final class ResidentSagas extends Resident {
       if (branch.recordedState == null) {
         branch.writeTo(out.varint(i + 1));
         writeDetail(branch, out);
-      } else if (branch.recordedState != branch.state || branch.recordedTime != branch.time) {
+      } else if (branch.recordedState != branch.state() || branch.recordedTime != branch.time) {
         branch.writeState(out.varint(i + 1));
         writeDetail(branch, out);
       }

@@ -111,9 +111,9 @@ final class RunningSaga extends SagaRow {
     status = status.become(next);
     for (int i = 0; next.isEnd() && i < branches.size(); i++) {
       Branch branch = branches.get(i);
-      if (next == Status.COMPLETED ? !branch.isSettled() : branch.state != Branch.State.CLOSED) {
+      if (next == Status.COMPLETED ? !branch.isSettled() : branch.state() != Branch.State.CLOSED) {
         throw WorkInvariant.ALL_OR_NOTHING.broken(
-            address + " would be " + next + " with a branch that is " + branch.state);
+            address + " would be " + next + " with a branch that is " + branch.state());
       }
     }
   }
@@ -153,7 +153,7 @@ final class RunningSaga extends SagaRow {
     for (int i = 0; i < branches.size(); i++) {
       Branch branch = branches.get(i);
       if (branch.isWait()
-          || branch.state == Branch.State.RESTING
+          || branch.state() == Branch.State.RESTING
           || branch.failures > 0
           || !branch.stall.isEmpty()) {
         return false;
@@ -263,15 +263,15 @@ final class RunningSaga extends SagaRow {
             .allMatch(
                 branch ->
                     branch.step != step
-                        || branch.state == Branch.State.APPLIED
-                        || branch.state == Branch.State.CLOSED
-                        || branch.state == Branch.State.FINISHING);
+                        || branch.state() == Branch.State.APPLIED
+                        || branch.state() == Branch.State.CLOSED
+                        || branch.state() == Branch.State.FINISHING);
   }
 
   /** The first step whose signal it is waiting for now, or -1. */
   int awaitedStep() {
     for (Branch branch : branches) {
-      if (branch.isWait() && branch.state == Branch.State.PENDING) {
+      if (branch.isWait() && branch.state() == Branch.State.PENDING) {
         return branch.step;
       }
     }
@@ -282,7 +282,7 @@ final class RunningSaga extends SagaRow {
     return branches.stream()
         .anyMatch(
             branch ->
-                branch.state == Branch.State.PENDING
+                branch.state() == Branch.State.PENDING
                     && branch.kind == Branch.Kind.CALL
                     && !branch.onlyReads
                     && !branch.stall.isEmpty());
@@ -330,7 +330,7 @@ final class RunningSaga extends SagaRow {
     wake = stall.isEmpty() && !isHeld() && !betweenStages ? wake : Math.min(wake, retryAt);
     for (Branch branch : branches) {
       // A saga that is being undone sends no step again. That waits for its undo instead.
-      boolean moot = status == Status.COMPENSATING && branch.state == Branch.State.TO_RESEND;
+      boolean moot = status == Status.COMPENSATING && branch.state() == Branch.State.TO_RESEND;
       wake = branch.timed() && !moot ? Math.min(wake, branch.time) : wake;
       if (status == Status.COMPENSATING && branch.awaitsReply()) {
         wake = Math.min(wake, phaseAt + UnusedSignals.REPLY_MILLIS);

@@ -438,7 +438,7 @@ public final class SagaEngine {
     RunningSaga saga = store.sender(call.owner(), call.key());
     return saga != null
             && mayBeAbandoned(call)
-            && saga.branches.get(call.key().branch()).state != Branch.State.PENDING
+            && saga.branches.get(call.key().branch()).state() != Branch.State.PENDING
         ? null
         : saga;
   }

@@ -89,10 +89,14 @@ final class SagaMachine {
   /** A branch's work has been applied. {@code detail} is what must be kept of it, if anything. */
   void applied(RunningSaga saga, int index, SagaStore.@Nullable Detail detail) {
     Branch branch = saga.branches.get(index);
-    if (branch.state != Branch.State.PENDING && branch.state != Branch.State.IN_DOUBT) {
+    if (!branch.state().isUnanswered()) {
       return; // Its undo is already on the way.
     }
     boolean wasDue = catchUp(saga);
+    if (branch.state() == Branch.State.APPLIED) {
+      proceed(saga); // It is a read whose default fell due first.
+      return;
+    }
     if (detail != null) {
       store.putDetail(saga, index, detail);
     }
@@ -112,14 +116,14 @@ final class SagaMachine {
   /** A branch's handler or service has refused it, which is final for its key. */
   void refused(RunningSaga saga, int index, String reason) {
     Branch branch = saga.branches.get(index);
-    if (branch.state == Branch.State.PENDING) {
+    if (branch.state() == Branch.State.PENDING) {
       catchUp(saga);
-      if (branch.state == Branch.State.APPLIED) {
+      if (branch.state() == Branch.State.APPLIED) {
         proceed(saga); // It is a read whose default fell due first.
         return;
       }
     }
-    if (branch.state == Branch.State.PENDING
+    if (branch.state() == Branch.State.PENDING
         && saga.status != SagaRow.Status.COMPENSATING
         && Tries.takeRefusal(branch, reason)) {
       journal.branch(saga, index, Entry.Verdict.REFUSED, reason.getBytes(UTF_8));
@@ -160,7 +164,7 @@ final class SagaMachine {
   /** A branch has had no effect, and no other try may take its place. */
   void notApplied(RunningSaga saga, int index, String reason) {
     Branch branch = saga.branches.get(index);
-    if (branch.state != Branch.State.PENDING && branch.state != Branch.State.IN_DOUBT) {
+    if (!branch.state().isUnanswered()) {
       return;
     }
     if (saga.status == SagaRow.Status.FINISHING) {
@@ -175,7 +179,7 @@ final class SagaMachine {
 
   /** A step has come back unhandled, because it needs another build. */
   void deferred(RunningSaga saga, int index, SagaStore.Detail step, String reason) {
-    if (saga.branches.get(index).state == Branch.State.PENDING) {
+    if (saga.branches.get(index).state() == Branch.State.PENDING) {
       store.putDetail(saga, index, step);
       tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
       if (!context.agreement().outdated().isEmpty()) {
@@ -214,9 +218,11 @@ final class SagaMachine {
   /** A call that was tried is known not to have been made, so it can be dropped after all. */
   void unsent(RunningSaga saga, int index, long ticket) {
     Branch branch = saga.branches.get(index);
-    branch.time = ticket;
-    branch.state = Branch.State.PENDING;
-    proceed(saga);
+    if (branch.state().isUnanswered()) {
+      branch.time = ticket;
+      branch.become(Branch.State.PENDING);
+      proceed(saga);
+    }
   }
 
   /** A call has been listed for that reason, or is no longer listed if that is empty. */
@@ -230,6 +236,9 @@ final class SagaMachine {
 
   void undone(RunningSaga saga, int index) {
     Branch branch = saga.branches.get(index);
+    if (!branch.state().awaitsUndo()) {
+      return; // An undo that was sent again is answered again.
+    }
     branch.settle(Branch.State.CLOSED);
     journal.branch(saga, index, Entry.Verdict.UNDONE, Bytes.EMPTY);
     if (branch.kind == Branch.Kind.OBJECT) {
@@ -240,8 +249,10 @@ final class SagaMachine {
   }
 
   void undoFailed(RunningSaga saga, int index, String reason) {
-    tryAgainLater(saga, index, Branch.State.TO_UNDO_AGAIN, "undo of ", reason);
-    save(saga);
+    if (saga.branches.get(index).state().awaitsUndo()) {
+      tryAgainLater(saga, index, Branch.State.TO_UNDO_AGAIN, "undo of ", reason);
+      save(saga);
+    }
   }
 
   private void tryAgainLater(
@@ -254,7 +265,7 @@ final class SagaMachine {
           Entry.Verdict.FAILED,
           (what.isEmpty() ? reason : "undo: " + reason).getBytes(UTF_8));
     }
-    branch.state = state;
+    branch.become(state);
     branch.time = context.time.retryTime(branch.failures);
     // Only one reason is shown, and thousands of branches could not each keep theirs.
     saga.branches.stream()
@@ -290,7 +301,7 @@ final class SagaMachine {
     catchUp(saga);
     boolean doomed =
         saga.status == SagaRow.Status.COMPENSATING
-            && saga.branches.get(index).state == Branch.State.PENDING;
+            && saga.branches.get(index).state() == Branch.State.PENDING;
     if (!doomed) {
       family.advance(saga, index);
     }
@@ -400,9 +411,9 @@ final class SagaMachine {
     for (int i = saga.branches.size() - 1; i >= 0; i--) {
       Branch branch = saga.branches.get(i);
       boolean due = branch.timed() && branch.time <= context.passed();
-      if (branch.state == Branch.State.TO_UNDO_AGAIN && (due || retryNow)) {
+      if (branch.state() == Branch.State.TO_UNDO_AGAIN && (due || retryNow)) {
         compensator.sendUndo(saga, i);
-      } else if (branch.state == Branch.State.TO_RESEND && (due || retryNow)) {
+      } else if (branch.state() == Branch.State.TO_RESEND && (due || retryNow)) {
         if (resentBytes < Planner.MAX_MESSAGE_BYTES) {
           resentBytes += launcher.resend(saga, i);
         } else {
@@ -437,7 +448,8 @@ final class SagaMachine {
   String currentStep(RunningSaga saga) {
     return saga.branches.stream()
         .filter(
-            branch -> branch.state != Branch.State.APPLIED && branch.state != Branch.State.CLOSED)
+            branch ->
+                branch.state() != Branch.State.APPLIED && branch.state() != Branch.State.CLOSED)
         .findFirst()
         .map(branch -> planner.workName(saga, branch))
         .orElse("");

@@ -29,11 +29,11 @@ public final class SagaNeeds {
     }
     for (int i = 0; i < saga.branches.size(); i++) {
       Branch branch = saga.branches.get(i);
-      if (branch.hasDetail && branch.state != Branch.State.CLOSED) {
+      if (branch.hasDetail && branch.state() != Branch.State.CLOSED) {
         ofBranch(saga, branch, SagaStore.detail(rows, saga, i), needed);
       } else if (saga.status == SagaRow.Status.FINISHING
           && branch.kind == Branch.Kind.OBJECT
-          && branch.state == Branch.State.APPLIED) {
+          && branch.state() == Branch.State.APPLIED) {
         needed.accept(Parts.unnamedStep(branch.target.type()));
       }
     }
@@ -64,7 +64,7 @@ public final class SagaNeeds {
   /** Whether it may send the branch's work again or undo it, or its plan may read the result. */
   static boolean needs(RunningSaga saga, Branch branch, SagaStore.Detail detail) {
     boolean finished =
-        saga.status == SagaRow.Status.FINISHING && branch.state == Branch.State.APPLIED;
+        saga.status == SagaRow.Status.FINISHING && branch.state() == Branch.State.APPLIED;
     return !finished || detail.result().length > 0;
   }
 }

@@ -190,7 +190,7 @@ final class SagasInDoubt {
     }
     for (Branch branch : saga.branches) {
       StalledWork.Item item =
-          hasLaterTries(branch) && branch.state == Branch.State.APPLIED
+          hasLaterTries(branch) && branch.state() == Branch.State.APPLIED
               ? Reconciliation.ofTries(branch.step).find(context.stalledWork, saga.address)
               : null;
       if (item != null) {
@@ -279,7 +279,7 @@ final class SagasInDoubt {
         && detail.callKey() != null
         && detail.callKey().status() != CallKey.Status.ONLY_READS) {
       calls.addMade(
-          planner.tryName(saga, branch), detail.callKey(), branch.state == Branch.State.APPLIED);
+          planner.tryName(saga, branch), detail.callKey(), branch.state() == Branch.State.APPLIED);
     }
   }
 }

@@ -116,9 +116,9 @@ public final class TornSagas {
   }
 
   private static boolean awaitsAcross(Branch branch, Loss loss, boolean wentBack) {
-    boolean pending = branch.state == Branch.State.PENDING;
+    boolean pending = branch.state() == Branch.State.PENDING;
     boolean ordered =
-        branch.state == Branch.State.UNDOING || branch.state == Branch.State.FINISHING;
+        branch.state() == Branch.State.UNDOING || branch.state() == Branch.State.FINISHING;
     return switch (branch.kind) {
       case OBJECT -> (pending || ordered) && loss.holds(branch.target.hash()) != wentBack;
       // They may be anywhere. A start that was lost with a child shows in its parent's journal.

@@ -34,7 +34,7 @@ record Tries(TurnContext context, Planner planner) {
   /** The deadline begins anew now, so a late timer costs no saga its round. */
   void endDueRests(RunningSaga saga) {
     for (Branch branch : saga.branches) {
-      if (branch.state == Branch.State.RESTING && branch.time <= context.passed()) {
+      if (branch.state() == Branch.State.RESTING && branch.time <= context.passed()) {
         branch.settle(Branch.State.RESTED);
         saga.restartDeadline(context.now());
       }
@@ -42,7 +42,7 @@ record Tries(TurnContext context, Planner planner) {
   }
 
   static boolean canAdvance(Branch branch) {
-    return branch.state == Branch.State.REFUSED || branch.state == Branch.State.RESTED;
+    return branch.state() == Branch.State.REFUSED || branch.state() == Branch.State.RESTED;
   }
 
   /**
@@ -52,11 +52,11 @@ record Tries(TurnContext context, Planner planner) {
    */
   @Nullable Next advance(RunningSaga saga, SagaModel model, Branch branch) throws Failure {
     Try refused = requireNonNull(branch.attempt);
-    boolean rested = branch.state == Branch.State.RESTED;
+    boolean rested = branch.state() == Branch.State.RESTED;
     int number = rested ? refused.number() + 1 : choose(saga, model, branch, refused);
     StepOptions.Try<Object> next = model.laterTry(branch.step, number);
     if (!rested && !next.rest().isZero()) {
-      branch.state = Branch.State.RESTING;
+      branch.become(Branch.State.RESTING);
       saga.phaseAt = context.now();
       branch.time = saga.phaseAt + next.rest().toMillis();
       return null;
@@ -91,7 +91,7 @@ record Tries(TurnContext context, Planner planner) {
   /** Adds to a saga's status why it rests, and until when. */
   static void describe(RunningSaga saga, JsonObject status) {
     for (Branch branch : saga.branches) {
-      if (branch.state == Branch.State.RESTING) {
+      if (branch.state() == Branch.State.RESTING) {
         status.text("refusal", requireNonNull(branch.attempt).refusal());
         status.number("nextRoundAt", branch.time);
         return;

@@ -140,9 +140,9 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
   /** Whether its work is applied, by it or by a later try. */
   private static boolean isApplied(RunningSaga saga, Branch branch) {
     return (branch.attempt == null || branch.attempt.last())
-        ? branch.state == Branch.State.APPLIED
+        ? branch.state() == Branch.State.APPLIED
         : saga.branches.stream()
-            .anyMatch(other -> other.step == branch.step && other.state == Branch.State.APPLIED);
+            .anyMatch(other -> other.step == branch.step && other.state() == Branch.State.APPLIED);
   }
 
   /** Whether the saga's undoing may run any of the application's code, in it or outside it. */
@@ -158,8 +158,8 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
       case SIGNAL, OPTIONAL_SIGNAL -> false;
       case CHILDREN -> true; // Even one that refuses may have undone steps of its own.
       case OBJECT, CALL ->
-          branch.state == Branch.State.APPLIED
-              || branch.state == Branch.State.UNDOING
+          branch.state() == Branch.State.APPLIED
+              || branch.state() == Branch.State.UNDOING
               // The reply to an undo does not say whether there was anything to undo.
               || (branch.awaitsReply() && branch.stage != awaitedStage);
     };

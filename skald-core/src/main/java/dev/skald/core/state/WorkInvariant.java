@@ -6,6 +6,7 @@ package dev.skald.core.state;
  */
 public enum WorkInvariant {
   SAGA_TRANSITIONS("a saga's statuses follow each other in order"),
+  BRANCH_TRANSITIONS("the states of a saga's branch follow each other in order"),
   ALL_OR_NOTHING("a saga ends with all of its work applied, or with none"),
   CALL_TRANSITIONS("a call's states follow each other in order"),
   PARCELS_STAND("a parcel never changes once it has been sent"),

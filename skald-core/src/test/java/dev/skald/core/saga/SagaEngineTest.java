@@ -1,11 +1,13 @@
 package dev.skald.core.saga;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
+import dev.skald.api.ExternalRead;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Reply;
 import dev.skald.api.Saga;
@@ -93,6 +95,13 @@ public class SagaEngineTest {
   }
 
   public static final class Bank {
+    public record Rate() implements ExternalRead<Bank, String> {
+      @Override
+      public CompletionStage<String> run(Bank bank, Attempt attempt) {
+        throw new AssertionError("No call is made in this test");
+      }
+    }
+
     public record Pay() implements ExternalStep<Bank, String> {
       @Override
       public CompletionStage<String> run(Bank bank, Attempt attempt) {
@@ -167,6 +176,14 @@ public class SagaEngineTest {
                             "hold",
                             (input, done) -> Collections.nCopies(2, new Seat.Hold().to("1A")));
                       }))
+              .saga(
+                  Saga.of(
+                      "quote",
+                      String.class,
+                      plan ->
+                          plan.read("rate", (input, done) -> new Bank.Rate())
+                              .within(Duration.ofMillis(300))
+                              .orDefault("usual")))
               .saga(paidAfter("held", new Seat.Hold().to("1A")))
               .saga(paidAfter("assigned", new Seat.Assign().to("1A")))
               .saga(
@@ -268,6 +285,40 @@ public class SagaEngineTest {
     shard.beginRound(context, 5000);
 
     assertThat(sagas.anyTimerDue()).as("its undo awaits the other step's reply").isFalse();
+  }
+
+  @Test
+  void aReadThatIsAnsweredAfterItsLimitButBeforeItsTimerTakesItsDefault() throws Failure {
+    Address quote = begin("quote", "q");
+    shard.beginRound(context, 310);
+
+    sagas.callApplied(calls.added.getFirst(), Json.write("late"));
+
+    assertThat(sagas.watch(quote).answer().body()).asString(UTF_8).contains("completed", "usual");
+    assertThat(sagas.journal(quote, "", 100).body())
+        .asString(UTF_8)
+        .contains("takes its default")
+        .doesNotContain("late");
+  }
+
+  @Test
+  void aLateReplyToAnUndoDoesNotReopenItsBranch() throws Failure {
+    Address pair = begin("pair", "p");
+    sagas.signal(Request.signal("pair", "p", "paid", Json.write("")));
+    RunningSaga saga = SagaStore.spilled(context.rows, pair);
+    sagas.cancel(Request.cancel("pair", "p"));
+    reply(saga, 1, Envelope.StepReply.Kind.APPLIED);
+    reply(saga, 2, Envelope.StepReply.Kind.APPLIED);
+    reply(saga, 1, Envelope.StepReply.Kind.UNDONE);
+
+    reply(saga, 1, Envelope.StepReply.Kind.UNDO_FAILED);
+    reply(saga, 2, Envelope.StepReply.Kind.UNDONE);
+
+    assertThat(SagaStore.stored(context.rows, pair).status).isEqualTo(SagaRow.Status.COMPENSATED);
+  }
+
+  private void reply(RunningSaga saga, int branch, Envelope.StepReply.Kind kind) {
+    sagas.receive(new Envelope.StepReply(saga.address, saga.keyOf(branch), kind, "", new byte[0]));
   }
 
   @Test
