@@ -11,7 +11,7 @@ from harness import BASE, CHECKOUT, Cluster, until, verdict
 from operating import QUICK_JVM, await_format, describe, release, run
 from restoring import compiled_for
 
-OLD_FORMAT = 5
+OLD_FORMAT = 6
 main, build, clients = ("Trees", 2, trees.Trees) if os.environ.get("TREES") else ("Works", 1, works.Works)
 old = os.environ.get("OLD") or release("0.6.0")
 old_classes, new_classes = (compiled_for(each, f"../{main}.java", build) for each in (old, CHECKOUT))

@@ -8,9 +8,11 @@ import dev.skald.api.Command;
 import dev.skald.api.Delivery;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.ExternalRead;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
+import dev.skald.api.Index;
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Outcome;
 import dev.skald.api.Recurrence;
@@ -60,6 +62,21 @@ public final class Depot {
             return charge;
           });
 
+  /** Reads a quote, which has a default. */
+  private static final Saga<String, String> APPRAISAL =
+      Saga.of(
+          "appraisal",
+          String.class,
+          plan -> {
+            plan.deadline(CENTURY);
+            return plan.read("quote", (note, done) -> new Till.Quote(done.id()))
+                .within(CENTURY.dividedBy(2))
+                .orDefault("none");
+          });
+
+  private static final Index<Bin> CREDITS =
+      Index.of(Bin.class, "credits").by("mended").orderBy("credits").summing("credits");
+
   private Depot() {}
 
   public static void main(String[] args) {
@@ -72,6 +89,8 @@ public final class Depot {
                 .placeByPrefix("bin")
                 .saga(SALE)
                 .saga(TRIAL)
+                .saga(APPRAISAL)
+                .index(CREDITS)
                 .webhook(
                     "pay",
                     (header, body, now) -> "depot".equals(header.apply("Signed")),
@@ -107,6 +126,14 @@ public final class Depot {
       @Override
       public Bin apply(Bin bin, Turn<Bin> turn) {
         return new Bin(bin.held, bin.credits + 1, bin.rings, bin.mended);
+      }
+    }
+
+    @Exposed
+    record Tip() implements Event<Bin> {
+      @Override
+      public Bin apply(Bin bin, Turn<Bin> turn) {
+        return new Credit().apply(bin, turn);
       }
     }
 
@@ -196,6 +223,14 @@ public final class Depot {
       @Override
       public CompletionStage<?> undo(Till till, String receipt, Attempt attempt) {
         return attempt.http(Http.post(till.address.resolve("/refund"), receipt), this::read);
+      }
+    }
+
+    record Quote(String name) implements ExternalRead<Till, String> {
+      @Override
+      public CompletionStage<String> run(Till till, Attempt attempt) {
+        return attempt.http(
+            Http.post(till.address.resolve("/quote"), name), new Charge(name)::read);
       }
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 
 /** The service of {@link Gallery} and {@link Depot}. A charge's receipt is its name. */
 final class GalleryTill implements AutoCloseable {
-  /** A line for each request: its path, its name and its idempotency key. */
+  /** A line for each request that moves money: its path, its name and its idempotency key. */
   final Set<String> ledger = new ConcurrentSkipListSet<>();
 
   /** Whether it answers 500 for what is "paying" or "refunding", though it moves the money. */
@@ -36,14 +36,16 @@ final class GalleryTill implements AutoCloseable {
       String name = Json.tree(body).asString();
       String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
       String path = exchange.getRequestURI().getPath();
-      ledger.add(String.join(" ", path, name, key));
+      if (!path.equals("/quote")) {
+        ledger.add(String.join(" ", path, name, key));
+      }
       exchange.sendResponseHeaders(status(path, name), body.length);
       exchange.getResponseBody().write(body);
     }
   }
 
   private int status(String path, String name) {
-    if (failing && name.contains(path.equals("/charge") ? "paying" : "refunding")) {
+    if (failing && name.contains(path.equals("/refund") ? "refunding" : "paying")) {
       return 500;
     }
     return name.contains("declined") ? 402 : 200;

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -87,6 +88,14 @@ final class RealCluster implements AutoCloseable {
   Answer readAsAdmin(String path) throws Exception {
     String token = description.path("adminToken").asString();
     return send(request("GET", path, "", "Authorization", "Bearer " + token));
+  }
+
+  /** Waits until the archive holds all that was committed by that time. */
+  void awaitRestorable(Instant time) throws Exception {
+    while (readAsAdmin("/v1/admin/node").body().path("restorable").asLong(0)
+        <= time.toEpochMilli()) {
+      Thread.sleep(200);
+    }
   }
 
   /** Repeats while the outcome is unknown, as the contract tells clients to. */

@@ -8,12 +8,19 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** What one release left of an application: three killed nodes' disks, and two kinds of backup. */
+/**
+ * What one release left of an application: three killed nodes' disks, two kinds of backup, and
+ * perhaps an archive.
+ */
 record ReleasedData(Path folder) {
+  private static final String BUCKET = "bucket";
+  private static final String ARCHIVE = "continuous";
+
   static List<ReleasedData> in(Path releases) throws IOException {
     try (Stream<Path> folders = Files.list(releases)) {
       return folders.sorted().map(ReleasedData::new).toList();
@@ -27,7 +34,8 @@ record ReleasedData(Path folder) {
   }
 
   /** Starts a cluster whose only code is {@code main}, since its backups hold that code. */
-  static RealCluster up(Path dir, Class<?> main, GalleryTill till) throws IOException {
+  static RealCluster up(Path dir, Class<?> main, GalleryTill till, String... more)
+      throws IOException {
     Path code = dir.resolveSibling("code");
     Path classes = Files.createDirectories(code.resolve("dev/skald/system"));
     try (DirectoryStream<Path> compiled =
@@ -38,26 +46,51 @@ record ReleasedData(Path folder) {
         Files.copy(file, classes.resolve(file.getFileName()));
       }
     }
-    return RealCluster.up(
-        dir,
-        "--shards=3",
-        "--retention=87600h",
-        "--main=" + main.getName(),
-        "--classpath=" + code,
-        till.option());
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--shards=3",
+                "--retention=87600h",
+                "--main=" + main.getName(),
+                "--classpath=" + code,
+                till.option()));
+    options.addAll(List.of(more));
+    return RealCluster.up(dir, options.toArray());
   }
 
-  void saveBackups(RealCluster cluster, Path store) throws Exception {
+  static String[] archivingTo(SeaweedFs server) {
+    return new String[] {
+      "--set=backup.to=" + SeaweedFs.url(ARCHIVE),
+      "--set=backup.endpoint=" + server.endpoint,
+      "--set=backup.key=" + server.keyFile,
+      "--set=backup.credentials=" + server.credentialsFile,
+      "--set=backup.every=1h",
+      "--set=backup.continuous=true"
+    };
+  }
+
+  /** Releases before 0.6.0 had no archive, reads or ordered indexes. */
+  boolean hasArchive() {
+    return Files.isDirectory(folder.resolve(ARCHIVE));
+  }
+
+  void saveBackups(RealCluster cluster, SeaweedFs server) throws Exception {
     Cli.succeed("backup", "--dir", cluster.dir(), "--to", folder.resolve("folder"));
-    try (SeaweedFs server = new SeaweedFs(store)) {
-      Cli.succeed(
-          server.withOptions("backup", "--dir", cluster.dir(), "--to", SeaweedFs.url("new")));
-      try (ObjectStore bucket = ObjectStore.open(server.access("new"))) {
-        for (String object : bucket.list("")) {
-          Path file = folder.resolve("bucket").resolve(object);
-          Files.createDirectories(file.getParent());
-          Files.write(file, server.stored("new/" + object));
-        }
+    Cli.succeed(
+        server.withOptions("backup", "--dir", cluster.dir(), "--to", SeaweedFs.url(BUCKET)));
+    download(server, BUCKET);
+  }
+
+  void saveArchive(SeaweedFs server) throws Exception {
+    download(server, ARCHIVE);
+  }
+
+  private void download(SeaweedFs server, String prefix) throws Exception {
+    try (ObjectStore bucket = ObjectStore.open(server.access(prefix))) {
+      for (String object : bucket.list("")) {
+        Path file = folder.resolve(prefix).resolve(object);
+        Files.createDirectories(file.getParent());
+        Files.write(file, server.stored(prefix + "/" + object));
       }
     }
   }
@@ -93,7 +126,15 @@ record ReleasedData(Path folder) {
   }
 
   void restoreBucket(Path dir, Path store, GalleryTill till) throws Exception {
-    Path bucket = folder.resolve("bucket");
+    uploadAndRestore(folder.resolve(BUCKET), dir, store, till);
+  }
+
+  void restoreArchive(Path dir, Path store, GalleryTill till) throws Exception {
+    uploadAndRestore(folder.resolve(ARCHIVE), dir, store, till);
+  }
+
+  private static void uploadAndRestore(Path bucket, Path dir, Path store, GalleryTill till)
+      throws Exception {
     try (SeaweedFs server = new SeaweedFs(store);
         Stream<Path> objects = Files.walk(bucket)) {
       for (Path object : objects.filter(Files::isRegularFile).toList()) {

@@ -19,7 +19,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * Opens what {@link WriteDepot} left with each release, and finishes the kinds of work that a
  * gallery lacks: webhooks' events and signals, a deletion that is put off, a late schedule that was
- * set again, a saga between rounds, an unanswered refund, and handlers' calls.
+ * set again, a saga between rounds, an unanswered refund and read, a Kafka record, an index's
+ * totals, and handlers' calls.
  */
 @Timeout(300)
 class ReleasedDepotTest {
@@ -56,6 +57,18 @@ class ReleasedDepotTest {
     finishAndAudit(release, true, "stored");
   }
 
+  static List<ReleasedData> archives() throws IOException {
+    return releases().stream().filter(ReleasedData::hasArchive).toList();
+  }
+
+  /** Its base is of an empty cluster, so all the work is replayed. */
+  @ParameterizedTest
+  @MethodSource("archives")
+  void anArchiveOpensWhole(ReleasedData release, @TempDir Path store) throws Exception {
+    release.restoreArchive(dir, store, till);
+    finishAndAudit(release, true, "stored", "logged");
+  }
+
   private void finishAndAudit(ReleasedData release, boolean restored, String... layers)
       throws Exception {
     long created = Long.parseLong(Files.readString(release.folder().resolve("created")));
@@ -68,7 +81,13 @@ class ReleasedDepotTest {
       for (String layer : layers) {
         finishSales(cluster, layer, created);
         finishTrials(cluster, layer);
-        finishHandlersWork(cluster, layer);
+        finishHandlersWork(cluster, layer, !release.hasArchive());
+        if (release.hasArchive()) {
+          finishReadAndRecord(cluster, layer);
+        }
+      }
+      if (release.hasArchive()) {
+        awaitCredits(cluster, 3 * layers.length); // The webhook's, the callback's and the tip.
       }
     }
     assertThat(till.ledger)
@@ -102,19 +121,44 @@ class ReleasedDepotTest {
     }
   }
 
-  private void finishHandlersWork(RealCluster cluster, String layer) throws Exception {
+  private void finishReadAndRecord(RealCluster cluster, String layer) throws Exception {
+    String appraisal = "appraisal/" + layer + "-paying";
+    assertThat(cluster.insist("GET", "/v1/sagas/" + appraisal, "").status()).isEqualTo(200);
+    Cli.run("retry", "--dir", dir, appraisal);
+    assertThat(cluster.runSaga(appraisal, "''")).isEqualTo("completed");
+    assertThat(cluster.insist("GET", "/v1/sagas/" + appraisal, "").body().path("result").asString())
+        .isEqualTo(layer + "-paying");
+
+    assertThat(cluster.state("bin/" + layer + "-tipped")).isEqualTo(bin(0, 1, 0, false));
+    tip(cluster, layer, "b");
+    assertThat(cluster.state("bin/" + layer + "-tipped")).isEqualTo(bin(0, 1, 0, false));
+  }
+
+  private static void awaitCredits(RealCluster cluster, int sum) throws Exception {
+    while (cluster
+            .readAsAdmin("/v1/indexes/bin/credits/totals?value=false")
+            .body()
+            .path("sum")
+            .asInt(-1)
+        != sum) {
+      Thread.sleep(200);
+    }
+  }
+
+  private void finishHandlersWork(RealCluster cluster, String layer, boolean sentBoth)
+      throws Exception {
     cluster.call("bin/" + layer + "-bell/mend", "{}");
     retryUntil(cluster, "bin/" + layer + "-bell", bin(0, 0, 1, true));
 
     retryUntil(cluster, "bin/" + layer + "-billed", bin(0, 1, 0, false));
     assertThat(bill(cluster, layer)).as("the first answer").isEqualTo(bin(0, 0, 0, false));
     assertThat(stalled(cluster, layer + "-billed").toString()).contains("declined");
-    // Release 0.5.0 saved both requests of one call.
+    // Release 0.5.0 sent and saved both requests of one call. Later ones send only the first.
+    String keys =
+        sentBoth ? " \\(sent under (\\S+), \\1-2\\).*several effects" : ": .*a second was not made";
     assertThat(stalled(cluster, layer + "-billed"))
         .map(work -> work.path("reason").asString())
-        .anyMatch(
-            reason ->
-                reason.matches("twoCharges \\(sent under (\\S+), \\1-2\\).*several effects.*"));
+        .anyMatch(reason -> reason.matches("twoCharges" + keys + ".*"));
   }
 
   /** A retry makes the work due, even if this clock is behind the one that wrote the data. */
@@ -134,6 +178,14 @@ class ReleasedDepotTest {
     String event = "{'name':'%s','created':%d,'sale':%b}".formatted(name, created, sale);
     RealCluster.Answer answer =
         cluster.insist("POST", "/v1/webhooks/pay", event, "Signed", "depot");
+    assertThat(answer.status()).as("%s", answer.body()).isEqualTo(200);
+  }
+
+  /** Gives a bin one Kafka record, as the sink that is named by that letter. */
+  static void tip(RealCluster cluster, String layer, String sink) throws Exception {
+    String key = "kafka:tips:0:1:5:tip:%s::call".formatted(sink.repeat(16));
+    String path = "/v1/objects/bin/" + layer + "-tipped/tip";
+    RealCluster.Answer answer = cluster.insist("POST", path, "{}", "Idempotency-Key", key);
     assertThat(answer.status()).as("%s", answer.body()).isEqualTo(200);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -19,11 +20,17 @@ class WriteDepot {
     ReleasedData out = ReleasedData.create(ReleasedDepotTest.FOLDERS);
     Files.writeString(out.folder().resolve("created"), Long.toString(created));
     try (GalleryTill till = new GalleryTill(true);
-        RealCluster cluster = ReleasedData.up(temp.resolve("depot"), Depot.class, till)) {
+        SeaweedFs server = new SeaweedFs(store);
+        RealCluster cluster =
+            ReleasedData.up(
+                temp.resolve("depot"), Depot.class, till, ReleasedData.archivingTo(server))) {
+      cluster.awaitRestorable(Instant.now());
       leaveWork(cluster, "stored");
-      out.saveBackups(cluster, store);
+      out.saveBackups(cluster, server);
       leaveWork(cluster, "logged");
+      cluster.awaitRestorable(Instant.now());
       out.killAndSaveDisks(cluster, till);
+      out.saveArchive(server);
     }
   }
 
@@ -44,6 +51,8 @@ class WriteDepot {
     while (ReleasedDepotTest.stalled(cluster, layer).size() < 6) {
       Thread.sleep(500);
     }
-    cluster.call("bin/" + layer + "-bell/wind", "{'millis':2000}");
+    ReleasedDepotTest.tip(cluster, layer, "a");
+    assertThat(cluster.insist("PUT", "/v1/sagas/appraisal/" + layer + "-paying", "''").status())
+        .isEqualTo(202);
   }
 }

@@ -21,11 +21,12 @@ class WriteGallery {
         Cli.succeed("backup", "--dir", cluster.dir(), "--to", first);
       }
       Cli.succeed("restore", "--from", first, "--dir", dir, "--port", RealCluster.freePorts());
-      try (RealCluster cluster = new RealCluster(dir)) {
+      try (SeaweedFs server = new SeaweedFs(store);
+          RealCluster cluster = new RealCluster(dir)) {
         Cli.succeed("up", "--dir", dir);
         Cli.succeed("release-calls", "--same-course", "--dir", dir);
         leaveWork(cluster, "recovering");
-        out.saveBackups(cluster, store);
+        out.saveBackups(cluster, server);
         leaveWork(cluster, "logged");
         out.killAndSaveDisks(cluster, till);
       }
