@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 
-/** The actions that a payments team writes. The same source runs on 0.5.0 and on this release. */
+/** The actions that a payments team writes. The same source runs on 0.6.0 and on this release. */
 public class Shop {
   public record Order(String way, String card, boolean kept) {}
 
@@ -99,7 +99,7 @@ public class Shop {
   public static void main(String[] args) {
     dev.skald.node.Skald.run(args, config -> App.named("shop")
         .service(Service.of("bank", Bank.class, new Bank(URI.create(config.app("provider"))))
-            .withAccount("shop") // not on 0.5.0
+            .withAccount("shop") 
             .withKeyLifetime(Duration.ofHours(24)))
         .saga(Saga.of("order", Order.class, plan -> {
           var paid = plan.deadline(Duration.ofSeconds(8)).step("pay", (order, done) -> new Bank.Pay(done.id(), order));

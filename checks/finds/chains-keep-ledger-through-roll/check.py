@@ -1,7 +1,7 @@
 """Orders pay in six ways: with a spare card, by authorizing and capturing, after a login, in blocking code, by polling, and after a
-look-up. Their undo is a chain too. The bank fails before and after it acts, while a cluster of 0.5.0 rolls to this build, and its
+look-up. Their undo is a chain too. The bank fails before and after it acts, while a cluster of 0.6.0 rolls to this build, and its
 nodes are then killed and paused. Every order must end with no operator, and agree with the bank's ledger.
-OLD may name a built checkout of 0.5.0."""
+OLD may name a built checkout of 0.6.0."""
 
 import collections
 import os
@@ -50,7 +50,7 @@ def answer(path, key, body):
 def compiled(checkout):
     folder = tempfile.mkdtemp(dir=TMP)
     with open(folder + "/Shop.java", "w") as source:
-        source.writelines(line for line in open(HERE + "/Shop.java") if checkout == CHECKOUT or "not on" not in line)
+        source.writelines(open(HERE + "/Shop.java"))
     lib = out(checkout + "/bin/build")
     out(JDK + "/bin/javac", "-proc:none", "-cp", lib + "/*", "-d", folder + "/classes", source.name)
     return folder + "/classes"
@@ -71,9 +71,9 @@ def agrees(name, saga):
 
 
 serve(answer)
-old, new = os.environ.get("OLD") or release("0.5.0"), compiled(CHECKOUT)
+old, new = os.environ.get("OLD") or release("0.6.0"), compiled(CHECKOUT)
 c = Cluster("Shop", compiled(old), checkout=old, options=["--provider", f"http://127.0.0.1:{BASE}"], jvm=QUICK_JVM)
-need(until(lambda: c.ask("GET", "/v1/admin/builds")[1]["format"] == 5, 30), "the old cluster is not at format 5")
+need(until(lambda: c.ask("GET", "/v1/admin/builds")[1]["format"] == 6, 30), "the old cluster is not at format 6")
 load = Offer(25, buy, 100)
 time.sleep(5)
 run(c, "upgrade", "--classpath", new)

@@ -1,10 +1,8 @@
-"""A sink with two tasks on four partitions, and two sources, go from 0.5.0 to this build by the changelog's steps: the cluster rolls, and then the plugin is replaced.
-One source's token is an admin's during the roll, and it must not stop. The other stops, and is restarted once its token has `journal:`.
+"""A sink with two tasks on four partitions, and two sources, go from 0.6.0 to this build by the changelog's steps: the cluster rolls, and then the plugin is replaced.
 Then the topic is trimmed and `assume-lost` loses records. Half a rewind must not do, and a whole one must apply every record once, in order.
 A new sink must then start, by the mend that it is given."""
 import atexit
 import json
-import os
 import signal
 import time
 from connect import Connect, install_plugin
@@ -17,7 +15,15 @@ sent = ""
 
 
 def compiled(lib, name):
-    out(JDK + "/bin/javac", "-proc:none", "-cp", lib + "/*", "-d", TMP + name, HERE + "/../sink-ignores-lost-records/Tapes.java")
+    out(
+        JDK + "/bin/javac",
+        "-proc:none",
+        "-cp",
+        lib + "/*",
+        "-d",
+        TMP + name,
+        HERE + "/../sink-ignores-lost-records/Tapes.java",
+    )
     return TMP + name
 
 
@@ -34,24 +40,18 @@ def send(note):
 
 def expect(ok, text):
     if not ok:
-        verdict(False, f"{text}: sent {sent}, applied {notes()}, failures {[kafka.failure(n) for n in ('notes', *SOURCES)]}")
-
-
-def set_scopes(name, file, scopes):
-    """Gives the named token those scopes in that file of every node, and takes it out of the other."""
-    for node in c.file["nodes"]:
-        for each in ("admin.tokens", "client.tokens")[:: 1 if file == "admin.tokens" else -1]:
-            path = os.path.join(os.path.dirname(node["config"]), each)
-            lines = [line for line in open(path) if not line.startswith(f"[{name}]")]
-            with open(path, "w") as f:
-                f.writelines(lines + [f"[{name}] {scopes} {tokens[name]}\n"] * (each == file))
-            time.sleep(2.5)
+        verdict(
+            False, f"{text}: sent {sent}, applied {notes()}, failures {[kafka.failure(n) for n in ('notes', *SOURCES)]}"
+        )
 
 
 def connect_all():
     kafka.sink("notes", "write", {"tasks.max": "2", "skald.token": tokens["sink"]})
     for name in SOURCES:
-        kafka.configure(name, {"connector.class": "dev.skald.kafka.SkaldSourceConnector", "topic": name, "skald.token": tokens[name]})
+        kafka.configure(
+            name,
+            {"connector.class": "dev.skald.kafka.SkaldSourceConnector", "topic": name, "skald.token": tokens[name]},
+        )
         need(until(lambda name=name: kafka.offsets(name), 60), "a source saved no place")
 
 
@@ -59,37 +59,34 @@ def has_every_change(topic):
     return len({value for _, value in kafka.read(topic)}) == len(KEYS) * len(sent)
 
 
-def alter(name, method, body=None, times=1):
-    for step in [("PUT", "stop", None), *[(method, "offsets", body)] * times, ("PUT", "resume", None)]:
+def alter(name, method, body):
+    for step in [("PUT", "stop", None), (method, "offsets", body), ("PUT", "resume", None)]:
         done = until(lambda s=step: kafka.ask(s[0], f"/connectors/{name}/{s[1]}", s[2])[0] // 100 == 2, 60, 1)
         need(done, f"Connect refused {step}")
 
 
 def rewind(partitions):
-    offsets = [{"partition": {"kafka_topic": "notes", "kafka_partition": p}, "offset": {"kafka_offset": 1}} for p in partitions]
+    offsets = [
+        {"partition": {"kafka_topic": "notes", "kafka_partition": p}, "offset": {"kafka_offset": 1}} for p in partitions
+    ]
     alter("notes", "PATCH", {"offsets": offsets})
 
 
-old = release("0.5.0")
+old = release("0.6.0")
 c = Cluster("Tapes", compiled(out(old + "/bin/build"), "/old"), checkout=old, start=False)
 atexit.register(skald, "down", "--dir", c.dir)
 run(c, "up", checkout=old)
-scopes = {"sink": ["call:wallet/write", "inspect"]} | {name: ["list:wallet"] for name in SOURCES}
+scopes = {"sink": ["call:wallet/write", "inspect"]} | {name: ["list:wallet", "journal:wallet"] for name in SOURCES}
 tokens = {name: run(c, "token", "add", name, *scopes[name], checkout=old).split()[-1] for name in scopes}
 kafka = Connect(c, old, partitions=4)
 connect_all()
 send("a")
-need(notes() == {"a"}, "the sink did not work on 0.5.0")
+need(notes() == {"a"}, "the sink did not work on 0.6.0")
 
-set_scopes("steady", "admin.tokens", "admin")
-said = run(c, "upgrade", "--classpath", compiled(LIB, "/new"))
-expect("journal:" in said, "skald upgrade did not mention the new scope")
-await_format(c, 6)
+run(c, "upgrade", "--classpath", compiled(LIB, "/new"))
+await_format(c, 7)
 send("b")
-expect(notes() == {"ab"} and "journal:wallet" in str(kafka.failure("waiting")), "after the roll")
-for name in SOURCES:
-    set_scopes(name, "client.tokens", "list:wallet journal:wallet")
-kafka.ask("POST", "/connectors/waiting/tasks/0/restart")
+expect(notes() == {"ab"}, "after the roll")
 expect(until(lambda: all(map(has_every_change, SOURCES)), 60) and not kafka.failure("steady"), "a source lacks changes")
 
 kafka.worker.kill()
@@ -118,7 +115,7 @@ kafka.trim("notes")
 send("e")
 expect(notes() == {"abc"} and kafka.failure("notes"), "the sink did not stop at the loss")
 rewind([0, 2])
-expect(until(lambda: "nobody has set" in str(kafka.failure("notes")), 60), "half a rewind was enough")
+expect(until(lambda: "may lack records" in str(kafka.failure("notes")), 60), "half a rewind was enough")
 expect(all(sent.startswith(each) for each in notes()), "a record passed a lost one")
 rewind(range(4))
 until(lambda: notes() == {sent}, 90, 0.5)
@@ -127,8 +124,7 @@ send("f")
 expect(notes() == {sent} and not kafka.failure("notes"), "after a whole rewind and a rebalance")
 
 kafka.configure("late", kafka.ask("GET", "/connectors/notes/config")[1] | {"name": "late"})
-expect(until(lambda: "twice" in str(kafka.failure("late")), 60), "a new sink was not told what to do")
-alter("late", "DELETE", times=2)
+kafka.allow("late", "loss")
 committed = until(lambda: len(kafka.offsets("late") or []) == 4, 60)
-expect(committed and notes() == {sent} and not kafka.failure("late"), "after two deletions")
+expect(committed and notes() == {sent} and not kafka.failure("late"), "after the leave")
 verdict(True, "every record was applied once and in order, and both sources wrote every change")

@@ -1,5 +1,5 @@
-"""Sagas on 0.5.0 wait past their point of no return. One node of three gets this release, with a build that adds an unused handler. The operator
-goes back, with 0.5.0's command and the very build that began those sagas. It fails if that is refused. CONTROL=1 deploys the handler on 0.5.0.
+"""Sagas on 0.6.0 wait past their point of no return. One node of three gets this release, with a build that adds an unused handler. The operator
+goes back, with 0.6.0's command and the very build that began those sagas. It fails if that is refused. CONTROL=1 deploys the handler on 0.6.0.
 """
 
 import os
@@ -7,11 +7,11 @@ from harness import CHECKOUT, CONTROL, Cluster, need, skald, until, verdict
 from operating import QUICK_JVM, await_format, overview, release, run
 from restoring import compiled_for
 
-old = os.environ.get("OLD") or release("0.5.0")
+old = os.environ.get("OLD") or release("0.6.0")
 new = old if CONTROL else CHECKOUT
 before = compiled_for(old, "Post.java", 1)
 c = Cluster("Post", before, checkout=old, jvm=QUICK_JVM)
-await_format(c, 5)
+await_format(c, 6)
 for n in range(20):
     c.saga(f"order/o{n}", "lamp")
 run(c, "upgrade", "--classpath", compiled_for(new, "Post.java", 2), checkout=new)

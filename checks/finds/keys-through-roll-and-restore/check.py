@@ -1,6 +1,6 @@
 """Clients make calls with keys, some a Kafka sink's, each of which sets a reminder, and repeat earlier ones
 with the same body and with another.
-Meanwhile a cluster of 0.5.0 is rolled to this build, split, killed, given empty disks, and restored from a backup.
+Meanwhile a cluster of 0.6.0 is rolled to this build, split, killed, given empty disks, and restored from a backup.
 It fails unless every repeat gets its first answer or 409, and every call and reminder counts once, reminders in order."""
 
 import os
@@ -14,7 +14,7 @@ from restoring import back_up, compiled_for, lose_and_restore
 from works import split_any
 
 OBJECTS, BATCH, SINKS = 3000, 100, [16 * "a", 16 * "b"]
-old = os.environ.get("OLD") or release("0.5.0")
+old = os.environ.get("OLD") or release("0.6.0")
 old_classes, new_classes = (compiled_for(each, "Tally.java", 1) for each in (old, CHECKOUT))
 c = Cluster("Tally", old_classes, jvm=QUICK_JVM, checkout=old)
 answered, wrong, repeats, going = [], [], [0], threading.Event()
@@ -93,7 +93,7 @@ def audit(when):
         verdict(False, f"{when}, {len(wrong)} were wrong: {wrong[:5]} {errors(c)[:3]}")
 
 
-await_format(c, 5)
+await_format(c, 6)
 going.set()
 clients = [threading.Thread(target=client, daemon=True) for _ in range(3)]
 for each in clients:
@@ -104,7 +104,7 @@ for node in range(3):
     c.kill(node, signal.SIGTERM)
     c.start(node)
     steady(f"rolling n{node + 1}")
-await_format(c, 6)
+await_format(c, 7)
 for fault in ("kill", "empty disk", "kill of all", "empty disk", "kill"):
     split_any(c)
     time.sleep(random.uniform(0, 4))

@@ -1,5 +1,5 @@
-"""A cluster of 0.5.0 rolls to this build, while a provider posts payments, dated two days ago, and repeats earlier ones to any node.
-No event may be turned down, and each must be credited once. OLD may name a built checkout of 0.5.0."""
+"""A cluster of 0.6.0 rolls to this build, while a provider posts payments, dated two days ago, and repeats earlier ones to any node.
+No event may be turned down, and each must be credited once. OLD may name a built checkout of 0.6.0."""
 
 import hmac
 import json
@@ -11,7 +11,7 @@ from harness import CHECKOUT, Cluster, need, until, verdict
 from hooks import compiled
 from operating import release, run
 
-old = os.environ.get("OLD") or release("0.5.0")
+old = os.environ.get("OLD") or release("0.6.0")
 c = Cluster("Hooks", compiled(old), checkout=old)
 created, delivered, turned_down, rolled = int(time.time()) - 2 * 86400, [], [], threading.Event()
 
@@ -36,14 +36,14 @@ def provide():
 
 provider = threading.Thread(target=provide, daemon=True)
 provider.start()
-need(until(lambda: len(delivered) > 20, 30), "0.5.0 delivers nothing")
+need(until(lambda: len(delivered) > 20, 30), "0.6.0 delivers nothing")
 run(c, "upgrade", "--classpath", compiled(CHECKOUT))
 for node in range(c.n):
     c.kill(node, 15)
     c.start(node)
     need(c.wait_healthy(), "a node did not come back")
     time.sleep(1)
-need(until(lambda: c.ask("GET", "/v1/admin/builds")[1]["format"] > 5, 30), "the format stayed at 5")
+need(until(lambda: c.ask("GET", "/v1/admin/builds")[1]["format"] > 6, 30), "the format stayed at 6")
 rolled.set()
 provider.join()
 repeated = all(until(lambda event=event: post(event), 10) for event in delivered)

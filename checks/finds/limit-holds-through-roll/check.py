@@ -1,4 +1,4 @@
-"""Two limited services have backlogs while a cluster of 0.5.0 is rolled to this build. At each stage the permit servers
+"""Two limited services have backlogs while a cluster of 0.6.0 is rolled to this build. At each stage the permit servers
 change nodes, by a hand-over, a pause and a kill. It fails if more than a service's rate began within 980 ms, or if a
 service is no longer called."""
 import bisect
@@ -11,7 +11,7 @@ from operating import QUICK_JVM, await_format, errors, release, run
 from restoring import compiled_for
 from works import pause
 
-OLD_FORMAT = 5
+OLD_FORMAT = 6
 RATES, departures = {"/rated": 100, "/tiny": 2}, collections.defaultdict(list)
 
 
@@ -54,7 +54,7 @@ def lead_only(node):
     settle(f"a pause of n{node + 1}")
 
 
-old = os.environ.get("OLD") or release("0.5.0")
+old = os.environ.get("OLD") or release("0.6.0")
 old_classes, new_classes = (compiled_for(each, "../rates-bound-departures/Stamped.java", 1) for each in (old, CHECKOUT))
 serve(answer)
 c = Cluster("Stamped", old_classes, options=["--provider", f"http://127.0.0.1:{BASE}"], jvm=QUICK_JVM, checkout=old)

@@ -1,11 +1,11 @@
-"""On 0.5.0 the command given to `skald upgrade` fails, so the node never gets build 2, which has build 1's manifest. This release's
+"""On 0.6.0 the command given to `skald upgrade` fails, so the node never gets build 2, which has build 1's manifest. This release's
 command then backs the node up. The backup must restore build 1, or refuse. CONTROL=1 leaves the failed deploy out, and must not refuse."""
 import os
 from harness import CONTROL, TMP, Cluster, need, skald, verdict
 from operating import kill_all, release, restore, run
 from restoring import compiled_for
 
-old = os.environ.get("OLD") or release("0.5.0")
+old = os.environ.get("OLD") or release("0.6.0")
 c = Cluster("Till", compiled_for(old, "Till.java", 1), nodes=1, checkout=old)
 if not CONTROL:
     faulty = compiled_for(old, "Till.java", 2)

@@ -1,4 +1,4 @@
-"""A cluster of 0.5.0 runs its manual's recipes, and loses the answers to some payments and refunds. It then rolls to this build and
+"""A cluster of 0.5.0 runs its manual's recipes, and loses the answers to some payments and refunds. It is then stopped, and goes to this build and
 those of examples/providers. A call with one request must go on under its key. One with two must be listed with both, and send no other.
 OLD may name a built checkout of 0.5.0."""
 
@@ -99,11 +99,9 @@ for sale in [*ENDS, "paypal/UNDO2"]:
 need(until(lambda: len(c.listing("stalled")) == 5, 30), f"the calls are not all in doubt: {c.listing('stalled')}")
 before = {path: set(sent) for path, sent in keys.items()}
 
+c.stop_all()
 run(c, "upgrade", "--classpath", compiled(CHECKOUT))
-for node in range(c.n):
-    c.kill(node, 15)
-    c.start(node)
-    need(c.wait_healthy(), "a node did not come back")
+c.start_all()
 mended.set()
 
 

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 
-/** Adds to Works what 0.6.0's rules changed. Build 2 has taken the changelog's steps. */
+/** Adds to Works what 0.6.0's rules changed. */
 public class Mall {
   static final Duration PERIOD = Duration.ofMillis(250);
 
@@ -138,7 +138,7 @@ public class Mall {
           .object("purse", new Purse(0))
           .object("tab", new Tab(0))
           .service(Service.of("cards", Cards.class, new Cards(provider))
-              .withKeyLifetime(Duration.ofHours(3)).withAccount("mall") // build 2
+              .withKeyLifetime(Duration.ofHours(3)).withAccount("mall")
           )
           .saga(SALE)
           .webhook("stripe", WebhookVerifier.stripe("whsec_a"), Notice.class, Mall::paid);

@@ -1,4 +1,4 @@
-"""A cluster of 0.5.0 runs the mixed work, webhooks, chains of calls under changing tokens, late schedules, put-off deletions and a
+"""A cluster of 0.6.0 runs the mixed work, webhooks, chains of calls under changing tokens, late schedules, put-off deletions and a
 Kafka sink's keys. Two nodes roll to this build while the bank is down. Then come a split, kills, a lost store and a backup. The
 nodes go back, and all of them forward. It fails if any effect is lost or repeated, or if anything is left stalled."""
 
@@ -90,18 +90,18 @@ class Mall(works.Works):
         self.audit()
 
 
-def compiled(checkout, number):
+def compiled(checkout):
     """Mall needs the classes of Works, so those are compiled first."""
     classes = compiled_for(checkout, "../Works.java", 1)
     with open(classes + "/Mall.java", "w") as source:
-        source.writelines(line for line in open(HERE + "/Mall.java") if number == 2 or "// build 2" not in line)
+        source.writelines(open(HERE + "/Mall.java"))
     libraries = out(checkout + "/bin/build") + "/*:" + classes
     out(JDK + "/bin/javac", "-proc:none", "-cp", libraries, "-d", classes, source.name)
     return classes
 
 
 def replace(node, classes=None, how=signal.SIGTERM, meanwhile=lambda: None):
-    need(c.ask("GET", "/v1/admin/builds")[1]["format"] == 5, "the format changed while a node ran the old release")
+    need(c.ask("GET", "/v1/admin/builds")[1]["format"] == 6, "the format changed while a node ran the old release")
     load.bank_is_down = True
     time.sleep(1)
     c.kill(node, how)
@@ -113,10 +113,10 @@ def replace(node, classes=None, how=signal.SIGTERM, meanwhile=lambda: None):
     time.sleep(2)
 
 
-old = os.environ.get("OLD") or release("0.5.0")
-old_classes, new_classes = compiled(old, 1), compiled(CHECKOUT, 2)
+old = os.environ.get("OLD") or release("0.6.0")
+old_classes, new_classes = compiled(old), compiled(CHECKOUT)
 c = Cluster("Mall", old_classes, options=["--provider", f"http://127.0.0.1:{BASE}"], jvm=QUICK_JVM, checkout=old)
-await_format(c, 5)
+await_format(c, 6)
 load = Mall(c)
 load.start()
 time.sleep(3)
@@ -131,7 +131,7 @@ for node in (1, 0):
 print(run(c, "upgrade", "--classpath", new_classes))
 for node in (2, 1, 0):
     replace(node)
-await_format(c, 6)
+await_format(c, 7)
 works.split_any(c)
 time.sleep(3)
 load.stop()

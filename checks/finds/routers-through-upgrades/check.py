@@ -1,4 +1,4 @@
-"""Six loaded hosts of 0.5.0 are upgraded and given two routers. Then a build with a new index is deployed to all eight,
+"""Six loaded hosts of 0.6.0 are upgraded and given two routers. Then a build with a new index is deployed to all eight,
 while shards split. It fails if a host goes without a router, or if any acknowledged work is lost, repeated or half done."""
 
 import os
@@ -12,7 +12,7 @@ from operating import QUICK_JVM, add_nodes, await_format, describe, release, run
 from restoring import compiled_for
 
 HOSTS = 6
-old = os.environ.get("OLD") or release("0.5.0")
+old = os.environ.get("OLD") or release("0.6.0")
 options = ["--provider", f"http://127.0.0.1:{BASE}", "--shards", HOSTS]
 c = Cluster("Trees", compiled_for(old, "../Trees.java", 1), HOSTS, options, QUICK_JVM, checkout=old)
 
@@ -34,11 +34,11 @@ def await_routers(when):
         verdict(False, f"a host has no router {when}: {describe(c)}")
 
 
-await_format(c, 5)
+await_format(c, 6)
 load = trees.Trees(c)
 load.start(clients=6)
 upgrade(1)
-await_format(c, 6)
+await_format(c, 7)
 add_nodes(c, 2, "--router")
 await_routers("once they were added")
 works.split_any(c)

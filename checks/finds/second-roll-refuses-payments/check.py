@@ -26,8 +26,8 @@ def repeat(event, created):
 
 
 def upgrade(checkout, new_format):
-    run(c, "upgrade", "--classpath", compiled(checkout), checkout=checkout)
     kill_all(c)
+    run(c, "upgrade", "--classpath", compiled(checkout), checkout=checkout)
     c.start_all()
     await_format(c, new_format)
 
@@ -35,7 +35,7 @@ def upgrade(checkout, new_format):
 need(pay_anew() == 200, "0.4.0 did not deliver")
 upgrade(last, 5)
 need(pay_anew() == 200, "0.5.0 did not deliver")
-upgrade(CHECKOUT, 6)
+upgrade(CHECKOUT, 7)
 undeclared = pay_anew()
 declared = Path(tempfile.mkdtemp(dir=TMP), "Hooks.java")
 drained = f'Hooks::paid).drainedWebhook("stripe", Instant.ofEpochSecond({int(payments[0][1])}L))'

@@ -1,16 +1,16 @@
-"""One node of a loaded cluster of 0.5.0 has been upgraded when another is lost, and given up. `release-calls --same-course` must not
-seem to succeed while a node of 0.5.0 could ignore the flag, and must succeed once its message has been followed. A backup from
+"""One node of a loaded cluster of 0.6.0 has been upgraded when another is lost, and given up. `release-calls --same-course` must
+work beside the node that is still old. A backup from
 mid-roll must then restore and open. It also fails if the audit of all that clients were told does."""
 
 import time
-from harness import Cluster, need, skald, verdict
+from harness import Cluster, need, verdict
 from operating import QUICK_JVM, await_format, empty_disk, release, run, steady
 from restoring import back_up, lose_and_restore
 from shoppers import PROVIDER, Market, Payments
 
 payments = Payments()
-c = Cluster(options=PROVIDER, jvm=QUICK_JVM, checkout=release("0.5.0"))
-await_format(c, 5)
+c = Cluster(options=PROVIDER, jvm=QUICK_JVM, checkout=release("0.6.0"))
+await_format(c, 6)
 market = Market(c, payments)
 market.start(2)
 time.sleep(3)
@@ -22,15 +22,12 @@ market.stop()
 backup, told, answered = back_up(c), dict(market.told), set(market.answered)
 c.kill(2)
 run(c, "assume-lost", "n3", "--confirm", "n3")
-code, said = skald("release-calls", "--same-course", "--dir", c.dir)
-if code == 0 or "empty disk" not in said:
-    verdict(False, f"beside a node of 0.5.0, the command exited with {code}: {said}")
+run(c, "release-calls", "--same-course", "--despite-changes")
 c.kill(1, 15)
 c.start(1)
 empty_disk(c, 2)
 c.start(2)
 need(steady(c, 90), "the nodes did not come back")
-run(c, "release-calls", "--same-course", "--despite-changes")
 wrong = market.audit(60)
 lose_and_restore(c, backup, "--memory", "768MiB", "--loops", 1)
 market.told, market.answered = told, answered  # The first audit repeated the requests that had no answer.
