@@ -9,13 +9,11 @@ import dev.skald.simulation.lab.Tour;
 import dev.skald.simulation.lab.Trip;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.FeedReader;
-import dev.skald.testkit.cluster.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -26,7 +24,7 @@ public final class FeedLoad implements Load {
   private final Client client;
   private final RandomGenerator random;
   private final Search scan;
-  private final BooleanSupplier writesNewestFormat;
+
   private final FeedReader reader;
 
   /** The last state of each object, or the status of each saga that has ended. */
@@ -35,9 +33,7 @@ public final class FeedLoad implements Load {
   private final Map<String, Long> numbers = new HashMap<>();
   private final List<JsonNode> read = new ArrayList<>();
 
-  private FeedLoad(
-      Client client, RandomGenerator random, Search scan, BooleanSupplier writesNewestFormat) {
-    this.writesNewestFormat = writesNewestFormat;
+  private FeedLoad(Client client, RandomGenerator random, Search scan) {
     this.client = client;
     this.random = random;
     this.scan = scan;
@@ -47,12 +43,11 @@ public final class FeedLoad implements Load {
   /** Make them before any other load acts. They need a run in which nothing expires. */
   public static List<Load> ofEachType(Client client, Cluster cluster) {
     RandomGenerator random = cluster.newRandom();
-    BooleanSupplier upgraded = () -> cluster.nodes().stream().anyMatch(Node::writesNewestFormat);
     return Stream.<Search>concat(
             Stream.of("account", "shelf").map(type -> new Search.Objects(type, "", true, false)),
             Stream.of(Trip.DIRECT.name(), Tour.STOP.name())
                 .map(type -> new Search.Sagas(type, "", "", Long.MIN_VALUE, Long.MAX_VALUE)))
-        .<Load>map(scan -> new FeedLoad(client, random, scan, upgraded))
+        .<Load>map(scan -> new FeedLoad(client, random, scan))
         .toList();
   }
 
@@ -103,7 +98,7 @@ public final class FeedLoad implements Load {
       cursor = page.path("next").stringValue("");
     } while (!cursor.isEmpty());
     Invariant.FEED_HAS_NO_GAP.requireEqual("The follower's copy of " + scan.type(), copy, found);
-    if (!read.isEmpty() && writesNewestFormat.getAsBoolean()) {
+    if (!read.isEmpty()) {
       auditFrom(timeOf(read.get(random.nextInt(read.size()))));
     }
   }

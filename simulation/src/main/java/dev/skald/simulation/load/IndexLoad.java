@@ -17,7 +17,6 @@ import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Indexes;
 import dev.skald.simulation.lab.Indexes.Probe;
 import dev.skald.testkit.cluster.Cluster;
-import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,10 +88,6 @@ public final class IndexLoad implements Load {
     Map<String, List<JsonNode>> scans = new HashMap<>();
     for (Probe probe : Indexes.PROBES) {
       String order = probe.index().order();
-      if ((!order.isEmpty() || probe.index().counted())
-          && cluster.nodes().stream().noneMatch(Node::writesNewestFormat)) {
-        continue; // It waits for the end of the release's roll, and must have no entries yet.
-      }
       List<JsonNode> expected =
           scans.computeIfAbsent(probe.type(), this::scan).stream()
               .filter(probe.wanted())

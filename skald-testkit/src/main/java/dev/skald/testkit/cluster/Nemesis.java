@@ -646,11 +646,7 @@ public final class Nemesis {
   /** The third replica misses the last writes, so that only the two bad disks have them. */
   private boolean loseStoreBesideOldDisk(Node node) {
     List<ShardSpec> shards = cluster.topology().shardsOn(node.index());
-    if (shards.isEmpty()
-        || !badDisks.isEmpty()
-        || suspensions.underWay()
-        || !cluster.healthy()
-        || !node.writesNewestFormat()) {
+    if (shards.isEmpty() || !badDisks.isEmpty() || suspensions.underWay() || !cluster.healthy()) {
       return false;
     }
     ShardSpec shard = shards.get(random.nextInt(shards.size()));

@@ -29,7 +29,6 @@ final class Suspensions {
   boolean mayAdd(Node node) {
     return suspended == null
         && node.healthy()
-        && node.writesNewestFormat()
         && node.clockError() == 0
         && wrongClocks.mayAdd(node);
   }
