@@ -227,7 +227,7 @@ class AddedResultTest {
   }
 
   @Test
-  void aPlanWaitsIfItsStepsFunctionNoLongerShowsThatItHasNoResult() {
+  void aPlanGoesOnIfItsStepsFunctionNoLongerGivesWork() {
     Sim shop = Sim.of(quoting(false));
     SagaRun<?> sale = shop.start(quote(false), "q", "ann");
     shop.advance(Duration.ofSeconds(2));
@@ -235,11 +235,10 @@ class AddedResultTest {
         () -> {
           throw new IllegalStateException("this build takes no such card");
         };
-    shop.forceDeploy(build(false, false).saga(quote(true, refusing))).finish();
+    shop.forceDeploy(build(false, false).saga(quote(false, refusing))).finish();
     shop.advance(Duration.ofMinutes(30));
 
-    assertThat(shop.stalled().toString()).contains("gave no result when it ran");
-    assertThat(sale.status()).isEqualTo(SagaRun.Status.RUNNING);
+    assertThat(sale.status()).isEqualTo(SagaRun.Status.COMPLETED);
   }
 
   @Test

@@ -28,6 +28,8 @@ public record Challenge(String account, String gate, boolean needsApproval, bool
             (it, done) ->
                 new Account.Hold(done.id(), "first", 0, Trip.Leg.to(it.account)).to(it.account));
     plan.publish("first", first);
+    plan.publish(
+        "shownAt", first.map(held -> Lab.time().micros())); // It must be worked out only once.
     plan.awaitSignalIf(APPROVAL, (it, done) -> it.needsApproval, Integer.class, WAIT);
     Result<Optional<Integer>> answer =
         plan.awaitSignalOrContinue(ANSWER, (it, done) -> it.asks, Integer.class, WAIT);

@@ -34,6 +34,7 @@ public final class ChallengeLoad implements Load {
     final Challenge input;
     final long startMillis;
     final Set<Integer> published = new TreeSet<>();
+    final Set<Long> shownAt = new TreeSet<>();
     boolean answered;
     boolean mayBeAnswered;
     int callbacks;
@@ -126,6 +127,8 @@ public final class ChallengeLoad implements Load {
   }
 
   private void look(Case it) {
+    boolean stores =
+        cluster.nodes().stream().allMatch(node -> node.up() && node.writesNewestFormat());
     client.once(
         Request.inspect(TYPE, it.saga.id()),
         response -> {
@@ -135,6 +138,9 @@ public final class ChallengeLoad implements Load {
                   .contains(report.path("step").asString(""));
           if (waits && report.path("status").asString("").equals("running")) {
             it.published.add(report.path("results").path("first").asInt(-1));
+            if (stores) {
+              it.shownAt.add(report.path("results").path("shownAt").asLong(-1));
+            }
           }
         });
   }
@@ -212,6 +218,8 @@ public final class ChallengeLoad implements Load {
         it.published.stream()
             .allMatch(seen -> !lines.isEmpty() && seen == lines.getFirst().number()),
         () -> saga + " published " + it.published + " for " + lines);
+    Invariant.LINEARIZABLE_READS.require(
+        it.shownAt.size() <= 1, () -> saga + " published " + it.shownAt + " under one name");
     if (!saga.completed()) {
       return;
     }

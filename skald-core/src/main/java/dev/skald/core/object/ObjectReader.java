@@ -54,7 +54,7 @@ public final class ObjectReader implements Owners {
   public Watchers.View watch(Address address) throws Failure {
     Response answer = read(address);
     ObjectRow object = ObjectRow.load(context.rows, address);
-    return new Watchers.View(answer, object.journalBegan, object.journal.number());
+    return new Watchers.View(answer, object.journalBegan, object.journal.number(), true);
   }
 
   /** Its state in the form of this build, so after any migration. */

@@ -5,7 +5,6 @@ import dev.skald.api.FinalWork;
 import dev.skald.api.Plan;
 import dev.skald.api.Planned;
 import dev.skald.api.Progress;
-import dev.skald.api.Refusal;
 import dev.skald.api.Result;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.port.DamagedException;
@@ -173,37 +172,33 @@ final class PlanProgress implements Progress {
         "it is the result of " + owner + "." + detail.name() + ", which is gone");
   }
 
-  /** Stands for a result that the step did not give, if this build's plan expects none. */
+  /**
+   * Stands for a result that the step did not give, as what is stored shows.
+   *
+   * <p>A step that gains a result needs another version of its plan. If a deploy has ignored that,
+   * the step's function shows it by giving work that has one. Its giving no work shows nothing,
+   * since it may look at the clock.
+   */
   private @Nullable Object noResult(int index) {
     Plan.Entry<Object> step = model.step(index);
-    if (!resultless.testBit(index) && mayExpectResults(step)) {
+    if (!resultless.testBit(index) && givesWorkWithResults(step)) {
       throw new UnreadableException(
-          "the step %s gave no result when it ran, and its function no longer gives work that has none. Make such a change only in another version of the plan"
+          "the step %s gave no result when it ran, and its function now gives work that has one. Make such a change only in another version of the plan"
               .formatted(step.name()));
     }
     resultless = resultless.setBit(index);
     return step.kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
   }
 
-  /**
-   * A plan does not declare the type of a step's result, so only its work can show that it has
-   * none. An optional step need not show that, since it gives the plan no null.
-   */
-  private boolean mayExpectResults(Plan.Entry<Object> step) {
-    List<Codec<Object>> results = resultCodecsOf(step);
-    return results.isEmpty()
-        ? step.kind() != Plan.Kind.OPTIONAL
-        : results.stream().noneMatch(PlanProgress::isVoid);
-  }
-
-  private List<Codec<Object>> resultCodecsOf(Plan.Entry<Object> step) {
+  private boolean givesWorkWithResults(Plan.Entry<Object> step) {
     try {
       List<?> all = step.work().apply(reader.inputOf(saga, model), this);
-      return all.stream().map(this::resultCodecOf).toList();
+      return !all.isEmpty()
+          && all.stream().map(this::resultCodecOf).noneMatch(PlanProgress::isVoid);
     } catch (UnreadableException | DamagedException passedOn) {
       throw passedOn;
-    } catch (Refusal | RuntimeException givesNoWork) {
-      return List.of();
+    } catch (Exception | AssertionError givesNoWork) {
+      return false;
     }
   }
 

@@ -80,6 +80,9 @@ final class RunningSaga extends SagaRow {
   // These are not stored. They save looking up, parsing and encoding the same thing at each reply.
   @Nullable SagaModel plan;
 
+  /** Whether this is the object that began the saga, and so was neither read nor replayed. */
+  boolean isNew;
+
   /** Its input, if that has been parsed and no step could change it, and the bytes of its JSON. */
   @Nullable Object input;
 

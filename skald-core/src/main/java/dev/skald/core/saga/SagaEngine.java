@@ -202,7 +202,8 @@ public final class SagaEngine {
   /** Its status, for a watch. */
   public Watchers.View watch(Address address) throws Failure {
     SagaRow saga = interventions.existing(address);
-    return new Watchers.View(describe(saga, ResultCode.OK), saga.startedAt, saga.journal.number());
+    return new Watchers.View(
+        describe(saga, ResultCode.OK), saga.startedAt, saga.journal.number(), saga.ended());
   }
 
   /** Ends the waits of these groups of requests early. */

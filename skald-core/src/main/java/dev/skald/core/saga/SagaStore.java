@@ -191,6 +191,7 @@ final class SagaStore {
   RunningSaga draft(Address address, SagaModel.Terms terms, int epoch) {
     RunningSaga saga = new RunningSaga(address);
     saga.nonce = context.loop.random().nextLong();
+    saga.isNew = true;
     saga.terms = terms;
     saga.epoch = epoch;
     saga.startedAt = saga.phaseAt = context.now();
@@ -394,6 +395,7 @@ final class SagaStore {
     for (int i = 0; i < saga.signals.size(); i++) {
       rows.delete(detailKey(saga, true, saga.signals.get(i).step()));
     }
+    PublishedResults.forget(rows, saga);
     setTimer(saga, 0);
     setListing(saga, "");
     ended.flags = saga.flags();

@@ -45,9 +45,17 @@ public final class WatchedValue {
 
   /** Whether at most one turn lies between that version and this. */
   private boolean follows(String seen) {
-    return seen.equals(version)
-        || (seen.length() == version.length()
-            && seen.equals(versionAt(turns - 1, seen.substring(0, content.length()))));
+    return seen.equals(version) || isAt(turns - 1, seen);
+  }
+
+  /** Whether no turn does, whatever that version showed. */
+  boolean hasPlaceOf(String seen) {
+    return isAt(turns, seen);
+  }
+
+  private boolean isAt(long turn, String seen) {
+    return seen.length() == version.length()
+        && seen.equals(versionAt(turn, seen.substring(0, content.length())));
   }
 
   Response answerAfter(String seen) {

@@ -34,8 +34,13 @@ public final class Watchers {
    * A read's answer, with the length of its owner's journal.
    *
    * @param began tells that journal from a deleted owner's of the same key
+   * @param onlyTurns whether only a turn changes what is stored of it
    */
-  public record View(Response answer, long began, long turns) {}
+  public record View(Response answer, long began, long turns, boolean onlyTurns) {
+    private static View of(Response problem) {
+      return new View(problem, 0, 0, false);
+    }
+  }
 
   /** Reads an object or a saga as a client does. */
   public interface Reader {
@@ -73,8 +78,14 @@ public final class Watchers {
   /** Answers now, or once there is something new or its wait is over. */
   public void add(Request.Watch watch, long group, Consumer<Response> answer) throws Failure {
     Reader reader = watch.saga() ? sagas : objects;
-    WatchedValue value = sightOf(reader.read(watch.address()));
-    if (watch.waitMillis() == 0 || !value.repeats(watch.after())) {
+    View view = reader.read(watch.address());
+    WatchedValue value = sightOf(view);
+    boolean repeats = value.repeats(watch.after());
+    // The application's code may show one stored value in another way each time, as by the clock.
+    // That is no news until the wait ends, or a client that asks again at once would never rest.
+    boolean unchanged =
+        view.onlyTurns && view.answer.code().succeeded() && value.hasPlaceOf(watch.after());
+    if (watch.waitMillis() == 0 || !(repeats || unchanged)) {
       answer.accept(value.answerAfter(watch.after()));
       return;
     }
@@ -89,7 +100,7 @@ public final class Watchers {
         .computeIfAbsent(
             rowOf(watch), row -> new Watched(watch.address(), reader, new ArrayDeque<>(1)))
         .watchers
-        .add(new Watcher(value.version, until, group, answer));
+        .add(new Watcher(repeats ? value.version : watch.after(), until, group, answer));
   }
 
   private void changed(Key row) {
@@ -148,12 +159,11 @@ public final class Watchers {
     try {
       return one.reader.read(one.address);
     } catch (Failure failure) {
-      return new View(failure.toResponse(), 0, 0);
+      return View.of(failure.toResponse());
     } catch (UnreadableRowException unreadable) {
-      return new View(
-          Response.problem(ResultCode.FAILED, "it needs a row that can't be read"), 0, 0);
+      return View.of(Response.problem(ResultCode.FAILED, "it needs a row that can't be read"));
     } catch (RuntimeException bug) {
-      return new View(AnswerGuard.failed(bug), 0, 0);
+      return View.of(AnswerGuard.failed(bug));
     }
   }
 
