@@ -50,7 +50,9 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 final class BufferedTurn implements Turn<Object> {
+  /** A replaced schedule's rows repeat its keys four times, and even that fits in one frame. */
   private static final int MAX_EFFECT_BYTES = 4 << 20;
+
   private static final int MAX_EFFECTS = 10_000;
   private static final int MAX_PAGE = 1000;
 
@@ -552,15 +554,11 @@ final class BufferedTurn implements Turn<Object> {
 
   private void add(TurnEffect effect, String key) {
     guard.checkOpen();
-    // A schedule's two rows each repeat both names, and replacing one deletes two more.
-    effectBytes += 4L * (key.getBytes(UTF_8).length + object.address.size() + 8);
+    effectBytes += key.getBytes(UTF_8).length + object.address.key().getBytes(UTF_8).length;
     if (effectBytes > MAX_EFFECT_BYTES || effects.size() >= MAX_EFFECTS) {
       throw new IllegalStateException(
-          "One turn may have up to "
-              + MAX_EFFECTS
-              + " effects, of "
-              + MAX_EFFECT_BYTES
-              + " bytes in all");
+          "One turn may have up to %d effects, of %d bytes in all. This has come to %d effects of %d bytes, each with its key and its object's"
+              .formatted(MAX_EFFECTS, MAX_EFFECT_BYTES, effects.size() + 1, effectBytes));
     }
     effects.add(effect);
   }
