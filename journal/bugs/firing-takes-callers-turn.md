@@ -6,11 +6,11 @@
 
 **Trigger.** A turn that waits in its object's line sets a due schedule again. That schedule's handler is quick for this object, and slow for some others, which another loop runs.
 
-**Seen.** `checks/finds/firing-takes-callers-turn` lost one deposit in each of 3 runs, after 12, 18 and 39 s. With no slow account it lost none in 120 s (one run). Runs of an earlier load, whose handler less often became slow, lost none.
+**Seen.** `checks/finds/firing-takes-callers-turn` lost one deposit in each of 3 runs, after 12, 18 and 39 s. With no slow account it lost none in 120 s (one run). Five runs of other loads, of 40 to 60 s each, lost none either.
 
 **Cause.** `OwedFirings.fire` asks `SlowCode.isSlow`, hears no, and fires on the spot. `SlowTurns.run` asks again. All loops share the handler's score, so another can have raised it in between. The firing is then started as the line's side turn,
 and the *caller's* attempt is unwound. Its next attempt finds `line.side`, and takes that outcome for its own without comparing `side.name`. So the firing's state is stored under the caller's key.
-A build that printed each unwinding out of `fireNow` printed one in the run that lost a deposit, and none in seven runs that lost nothing. The rest is read.
+A build that printed each unwinding out of `fireNow` printed one in the run that lost a deposit, and none in six runs that lost nothing. The rest is read.
 
 **Siblings** (read). The occurrence is not consumed, so it takes effect twice. An event, a callback, a step or an undo in a line can be replaced in the same way, so a saga could complete without a step, or be compensated without an undo.
 
