@@ -14,4 +14,10 @@ A build that printed each unwinding out of `fireNow` printed one in the run that
 
 **Siblings** (read). The occurrence is not consumed, so it takes effect twice. An event, a callback, a step or an undo in a line can be replaced in the same way, so a saga could complete without a step, or be compensated without an undo.
 
-**Open.**
+**Fix.** A firing within another turn always runs on the loop, so the question is asked once. And a side turn's outcome goes only to the handler and the body that it ran.
+The second rule alone would not do, since a call and a schedule can have the same message.
+
+**Cost.** A handler that turns slow at that instant runs on the loop once more. Each side turn compares its body.
+
+**Test.** `RenewalsTest.aCallKeepsItsOwnOutcomeThoughTheOwedHandlerTurnsSlowAtAnyMoment` has a second thread stand for the other loop. Before the fix, 900 renewals got 200 and 771 were applied.
+Our first version sent one renewal at a time and passed, since no call was ever in a line. The seeded simulation has one thread, and so can't show this.

@@ -13,6 +13,9 @@ import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.usercode.SlowCode;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.catalog.CodeName;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
@@ -23,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -227,6 +231,40 @@ class RenewalsTest {
     }
 
     assertThat(settled().renewals).isEqualTo(100);
+  }
+
+  /** A node's loops share what they learn of slow code, so the other thread stands for one. */
+  @Test
+  void aCallKeepsItsOwnOutcomeThoughTheOwedHandlerTurnsSlowAtAnyMoment()
+      throws InterruptedException {
+    Node leader = cluster.node(cluster.leaders().get(0).leader());
+    SlowCode slowCode =
+        FieldSupport.extraction().fieldValue("env.slowCode", SlowCode.class, leader.host());
+    CodeName fire = new CodeName("session", "fire");
+    Address session = new Address("session", "s");
+    Thread otherLoop =
+        Thread.ofPlatform()
+            .start(
+                () -> {
+                  for (int run = 0; !Thread.interrupted(); run++) {
+                    slowCode.ran(fire, session, run % 64 < 3 ? 20_000_000 : 0);
+                  }
+                });
+    try {
+      for (int i = 0; i < 300; i++) {
+        submit(Collections.nCopies(3, renewal(0, false)));
+        cluster.time().runFor(20);
+      }
+    } finally {
+      otherLoop.interrupt();
+      otherLoop.join();
+    }
+    cluster.time().runFor(3000);
+
+    assertThat(answers)
+        .filteredOn(answer -> answer.status() == 200)
+        .hasSize(state(leader).renewals)
+        .isNotEmpty();
   }
 
   @Test

@@ -88,10 +88,13 @@ final class OwedFirings {
       slow.putAhead(object.address, due.code(), () -> firings.fireIfUnchanged(due));
       throw Failure.notNow(name + " has a slow handler");
     }
+    slow.enterTurn();
     try {
       return firings.fireNow(object, due);
     } catch (Failure failure) {
       throw Failure.notNow(name + " is stalled: " + failure.reason());
+    } finally {
+      slow.leaveTurn();
     }
   }
 }

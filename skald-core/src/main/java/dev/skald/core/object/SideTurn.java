@@ -9,6 +9,7 @@ import dev.skald.core.usercode.SpareStack;
 import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class SideTurn implements SideJob {
 
   final Address object;
   final CodeName name;
+  private final byte[] body;
   private final TurnContext context;
   private final BufferedTurn turn;
   private final UserCode.Code<Turns.Done> code;
@@ -49,12 +51,14 @@ final class SideTurn implements SideJob {
       TurnContext context,
       Address object,
       CodeName name,
+      byte[] body,
       BufferedTurn turn,
       UserCode.Code<Turns.Done> code,
       Listener listener) {
     this.context = context;
     this.object = object;
     this.name = name;
+    this.body = body;
     this.turn = turn;
     this.code = code;
     this.listener = listener;
@@ -102,6 +106,11 @@ final class SideTurn implements SideJob {
     return hung
         ? 0
         : turn.bytes() + (done == null ? 0 : done.state().length + done.result().length);
+  }
+
+  /** Whether its outcome is that of this message. */
+  boolean ran(CodeName handler, byte[] message) {
+    return name.equals(handler) && Arrays.equals(body, message);
   }
 
   boolean readTooMuch() {

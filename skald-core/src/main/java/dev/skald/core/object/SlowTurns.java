@@ -125,6 +125,9 @@ final class SlowTurns implements SideTurn.Listener {
   /** The line whose first waiter is being attempted. */
   private @Nullable Line attempting;
 
+  /** Whether the handler that is being run belongs to a firing which another turn awaits. */
+  private boolean withinTurn;
+
   SlowTurns(TurnContext context) {
     callMemory = context.account(Use.SLOW_CALLS);
     sideMemory = context.account(Use.SIDE_TURNS);
@@ -276,22 +279,34 @@ final class SlowTurns implements SideTurn.Listener {
     return usages.computeIfAbsent(code, unused -> new Usage());
   }
 
+  /**
+   * Has the turns until {@link #leaveTurn} run on the loop. A side turn's outcome goes to the next
+   * handler that its line's attempt reaches, which would be that of the outer turn.
+   */
+  void enterTurn() {
+    withinTurn = true;
+  }
+
+  void leaveTurn() {
+    withinTurn = false;
+  }
+
   /** Runs a handler here, or gives what it did off the loop, or starts it there and unwinds. */
   Turns.Done run(
       Address object, CodeName name, byte[] body, BufferedTurn turn, UserCode.Code<Turns.Done> code)
       throws Refusal, Failure {
-    Line line = isAttempting(object) ? attempting : null;
+    Line line = isAttempting(object) && !withinTurn ? attempting : null;
     if (line != null) {
       SideTurn side = line.side;
       setSide(line, null, 0);
       if (side != null && side.readTooMuch()) {
         line.runsAside = MAX_RUNS_ASIDE;
-      } else if (side != null && !side.overtaken && !side.hung) {
+      } else if (side != null && !side.overtaken && !side.hung && side.ran(name, body)) {
         return context.user.conclude(object, name, body, side::outcome);
       }
       if (line.runsAside < MAX_RUNS_ASIDE && context.slowCode.isSlow(name, object)) {
         UserCode.Code<Turns.Done> aside = context.user.toRunAside(object, name, body, code);
-        startOrWait(line, new SideTurn(context, object, name, turn, aside, this));
+        startOrWait(line, new SideTurn(context, object, name, body, turn, aside, this));
         throw new Suspended();
       }
     }
