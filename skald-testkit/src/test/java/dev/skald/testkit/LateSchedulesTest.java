@@ -22,6 +22,7 @@ import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -149,7 +150,7 @@ class LateSchedulesTest {
     record Crowd(Instant at) implements Event<Plan> {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
-        for (int i = 0; i < 9000; i++) {
+        for (int i = 0; i < 30; i++) {
           turn.schedule("idle" + i, at, new Idle());
         }
         return plan;
@@ -433,7 +434,7 @@ class LateSchedulesTest {
   void aLateOccurrenceFiresBeforeTheCallThatReplacesItsCron() {
     runToTenPastTheMinute();
     send("reset", new Plan.Reset("* * * * *", "a", false));
-    send("crowd", new Plan.Crowd(Instant.ofEpochMilli(cluster.time().trueMillis() + 49_000)), "q");
+    crowd(Instant.ofEpochMilli(cluster.time().trueMillis() + 49_000));
     cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
     assertThat(billsAfter(51_000)).isEqualTo("/");
 
@@ -447,7 +448,7 @@ class LateSchedulesTest {
   void aCallSeesALateFiringThatSetsItsOwnTimeAgain() {
     Instant due = Instant.ofEpochMilli(cluster.time().trueMillis() + 50_000);
     send("payAt", new Plan.PayAt(due));
-    send("crowd", new Plan.Crowd(due.minusSeconds(1)), "q");
+    crowd(due.minusSeconds(1));
     cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
     assertThat(billsAfter(51_000)).isEqualTo("/");
 
@@ -462,7 +463,7 @@ class LateSchedulesTest {
   void aCronThatIsReplacedAfterAnOutageFirstFiresAllThatItMissed() {
     runToTenPastTheMinute();
     send("reset", new Plan.Reset("* * * * *", "a", false));
-    send("crowd", new Plan.Crowd(Instant.ofEpochMilli(cluster.time().trueMillis() + 49_000)), "q");
+    crowd(Instant.ofEpochMilli(cluster.time().trueMillis() + 49_000));
     stopFor(180_000);
     cluster.nodes().forEach(node -> node.setCosts(new Costs(500, 0, 0, 0)));
     assertThat(billsAfter(0)).isEqualTo("/");
@@ -817,7 +818,7 @@ class LateSchedulesTest {
 
   @Test
   void anIntervalIsNotPassedBehindAnotherObjectsBurst() {
-    send("crowd", new Plan.Crowd(Instant.ofEpochMilli(cluster.time().trueMillis() + 3000)), "q");
+    crowd(Instant.ofEpochMilli(cluster.time().trueMillis() + 3000));
     send("meter", new Plan.Meter());
     cluster.nodes().forEach(node -> node.setCosts(new Costs(1000, 0, 0, 0)));
 
@@ -857,6 +858,19 @@ class LateSchedulesTest {
     send("end", new Plan.End());
 
     assertThat(billsAfter(120_000)).isEqualTo(".");
+  }
+
+  /** Sets 9,000 schedules, on so many objects that none is passed over as a backlog. */
+  private void crowd(Instant at) {
+    byte[] body = Json.write(new Plan.Crowd(at));
+    List<Request> calls = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      calls.add(Request.invoke("plan", "q" + i, "crowd", body, ""));
+    }
+    List<Response> answers = new ArrayList<>();
+    cluster.node(0).submit(calls, answers::addAll);
+    cluster.time().runUntil(() -> !answers.isEmpty(), 1000);
+    assertThat(answers).hasSameSizeAs(calls).allMatch(answer -> answer.status() == 200);
   }
 
   private void leaveOneLate(String price) {

@@ -6,6 +6,7 @@ import dev.skald.model.json.Json;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Alarm;
 import dev.skald.simulation.lab.Metronome;
+import dev.skald.simulation.lab.Procession;
 import dev.skald.testkit.cluster.Timeline;
 import java.util.List;
 
@@ -33,6 +34,9 @@ public final class AlarmLoad implements Load {
     if (dice.chance(0.2)) {
       client.persist(client.call("metronome", alarm, wind(name)));
     }
+    if (dice.chance(0.03)) {
+      client.persist(client.call("procession", alarm, form()));
+    }
     Event<Alarm> message = message(name);
     client.persist(client.call("alarm", alarm, message));
     if (message instanceof Alarm.Once once && dice.chance(0.5)) {
@@ -48,6 +52,12 @@ public final class AlarmLoad implements Load {
     long at = time.trueMillis() + dice.between(-2000, 500);
     Metronome.Retime retime = new Metronome.Retime(dice.between(5, 200), dice.flaw());
     return new Metronome.Wind(name, dice.between(5, 200), at, retime);
+  }
+
+  private Procession.Form form() {
+    long at = time.trueMillis() + dice.between(-100, 500);
+    return new Procession.Form(
+        dice.between(2, 100), at, dice.chance(0.5) ? 12_000 : 0, dice.flaw());
   }
 
   /** By a client, an event, or a saga's step and its undo. */
@@ -92,6 +102,10 @@ public final class AlarmLoad implements Load {
       Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(
           metronome.wrong().isEmpty() && metronome.beatsLeft() == 0,
           () -> "metronome/" + key + " is " + metronome);
+      Procession procession = client.state("procession", key, Procession.class);
+      Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(
+          procession.wrong().isEmpty() && procession.left() == 0,
+          () -> "procession/" + key + " is " + procession);
     }
   }
 }

@@ -137,7 +137,8 @@ public final class Leader {
             task(WorkClass.NEW, dispatcher.watchers::hasWork, dispatcher.watchers::run),
             task(WorkClass.BULK, this::hasBulkEvents, () -> inbox.drain(Lane.EVENTS, handler)),
             bulkThatSends(sagas::anyTimerDue, sagas::runTimers),
-            schedules(),
+            schedules(objects::anyScheduleDue, objects::fireSchedules),
+            schedules(objects::anyBacklogReady, objects::fireBacklogs),
             bulkThatSends(sagas::anyTimerAside, sagas::runTimersAside),
             bulkThatSends(objects::anyScheduleAside, objects::fireSchedulesAside),
             bulkThatSends(objects::anyEventDue, objects::runParkedEvents),
@@ -189,8 +190,8 @@ public final class Leader {
     return sender;
   }
 
-  private Task schedules() {
-    BulkSender sender = bulkSender(objects::anyScheduleDue, objects::fireSchedules);
+  private Task schedules(BooleanSupplier hasWork, Runnable work) {
+    BulkSender sender = bulkSender(hasWork, work);
     return new LeaderTask(
         context, unreadableWork, ++lastTask, WorkClass.BULK, sender::ready, sender::run) {
       @Override

@@ -11,6 +11,7 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.object.ScheduleOrder.Stall;
+import dev.skald.core.object.schedule.Backlogs;
 import dev.skald.core.object.schedule.Occurrences;
 import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.object.schedule.ScheduleBook;
@@ -22,6 +23,8 @@ import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class Firings {
   /** Where a schedule gets its turn. */
   private enum Place {
+    /** First in the shard's queue, or in its object's backlog. */
     FIRST,
-    /**
-     * In place of the first in the queue. It can't pass that on, or a chain would fill the stack.
-     */
+    /** Ahead of the first of a backlog, which stays where it is. */
+    AHEAD,
+    /** In place of one of those. It can't pass that on, or a chain would fill the stack. */
     LENT,
     OUTSIDE
   }
@@ -66,6 +70,11 @@ final class Firings {
   private final SlowTurns slow;
   private final RetrySpacing spacing;
 
+  private final Backlogs backlogs;
+
+  /** The schedules that wait for a slow receiver, oldest first. */
+  private final ArrayDeque<Due> aside = new ArrayDeque<>();
+
   /** How many more firings have had their objects read. */
   private int readAhead;
 
@@ -86,16 +95,37 @@ final class Firings {
     this.turns = turns;
     this.outbox = outbox;
     this.schedules = schedules;
+    backlogs = schedules.backlogs();
   }
 
   void run() {
     while (schedules.anyDue() && context.hasRoom()) {
-      if (schedules.aside().isFull()) {
-        fireOldestAside();
-      } else {
+      if (!relievedAside()) {
         fireFirst();
       }
     }
+  }
+
+  /** Fires from objects' backlogs, in turns. */
+  void runBacklogs() {
+    while (backlogs.anyReady() && context.hasRoom()) {
+      Due due = relievedAside() ? null : schedules.firstOfBacklog();
+      if (due != null) {
+        fire(due.timer(), due.schedule(), Place.FIRST);
+      }
+    }
+  }
+
+  private boolean relievedAside() {
+    boolean full = aside.size() >= context.settings.queueWindow();
+    if (full) {
+      fireFromLine(aside.remove());
+    }
+    return full;
+  }
+
+  boolean anyAside() {
+    return !aside.isEmpty();
   }
 
   boolean overdue() {
@@ -104,8 +134,8 @@ final class Firings {
 
   /** Fires those that send to a slow receiver. */
   void runAside() {
-    while (!schedules.aside().isEmpty() && context.hasRoom()) {
-      fireOldestAside();
+    while (anyAside() && context.hasRoom()) {
+      fireFromLine(aside.remove());
     }
   }
 
@@ -114,18 +144,19 @@ final class Firings {
       List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);
       ObjectRow.readAhead(context.rows, next);
       readAhead = next.size() - 1;
+      boolean oneObject = Collections.frequency(next, next.getFirst()) == Rows.READ_AHEAD;
+      if (oneObject && backlogs.hasRoomFor(next.getFirst())) {
+        backlogs.add(next.getFirst());
+      }
     }
     Due due = schedules.firstDue();
-    if (schedules.aside().hasAnyOf(due.timer().object())) {
-      schedules.setAside(due.timer(), due.schedule()); // An object's schedules keep their order.
-    } else {
+    if (due != null) {
       fire(due.timer(), due.schedule(), Place.FIRST);
     }
   }
 
-  private void fireOldestAside() {
-    Due due = schedules.release();
-    if (due != null) {
+  private void fireFromLine(Due due) {
+    if (backlogs.isInLine(due)) {
       fire(due.timer(), due.schedule(), Place.OUTSIDE);
     }
   }
@@ -139,18 +170,23 @@ final class Firings {
     Due due = new Due(timer, schedule);
     Due first = order.firstToFire(object, due);
     CodeName code = due.code();
-    if (first == null) {
+    if ((first == null || !first.timer().equals(timer))
+        && place == Place.FIRST
+        && order.isOneOfMany(due)
+        && backlogs.hasRoomFor(timer.object())) {
+      waitInBacklog(due, first);
+    } else if (first == null) {
       schedules.replace(timer, schedule, schedule.dueAt(context.passed() + 1, schedule.failures()));
     } else if (!first.timer().equals(timer)) {
       giveWay(due, first, place);
     } else if (slow.mustQueue(timer.object(), code)) {
-      Runnable attempt = () -> fireIfTaken(timer);
+      Runnable attempt = () -> fireFromLine(due);
       if (schedule.isRequeued()
           ? slow.enqueueBacklog(timer.object(), code, attempt)
           : slow.enqueue(timer.object(), code, 0, attempt, null)) {
-        schedules.take(timer, schedule);
+        backlogs.awaitInLine(due);
       } else {
-        putOff(timer, schedule, code, schedule.failures());
+        schedules.replace(timer, schedule, putOff(due, schedule.failures()));
       }
     } else {
       switch (runTurn(object, due, place)) {
@@ -222,7 +258,8 @@ final class Firings {
       stall = Stall.WAITS_TO_DELETE;
       turns.checkDeletion(object, done);
       if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
-        schedules.setAside(timer, schedule);
+        backlogs.awaitInLine(due);
+        aside.add(due);
         return OVER;
       }
       consume(timer, schedule, recurrence, occurrence);
@@ -242,7 +279,11 @@ final class Firings {
 
   private void stall(Due due, Result.Stalled stalled) {
     int failures = due.schedule().failures() + 1;
-    putOff(due.timer(), due.schedule(), due.code(), failures);
+    if (stalled.stall() == Stall.FAILED) {
+      schedules.replacePassable(due.timer(), due.schedule(), putOff(due, failures));
+    } else {
+      schedules.replace(due.timer(), due.schedule(), putOff(due, failures));
+    }
     report(due.timer(), stalled.failure().reason(), failures, stalled.stall());
   }
 
@@ -271,27 +312,50 @@ final class Firings {
    * that is stalled, this is listed too.
    */
   private void giveWay(Due due, Due earlier, Place place) {
-    if (schedules.getTaken(earlier.timer()) != null) {
-      schedules.follow(due, earlier.timer());
-      return;
-    }
-    Schedule schedule = due.schedule();
-    boolean stalls = earlier.schedule().failures() > 0 && order.holdsLaterOnes(due);
-    int failures = Math.max(schedule.failures(), stalls ? 1 : 0);
-    if (stalls) {
-      report(
-          due.timer(),
-          "it waits for the schedule " + earlier.timer().name(),
-          failures,
-          Stall.GAVE_WAY);
-    }
+    int failures = listBehind(due, earlier);
     long passed = context.passed();
     long next = Math.max(earlier.schedule().due(), passed);
-    boolean lends = place == Place.FIRST && next == passed;
+    boolean lends = (place == Place.FIRST || place == Place.AHEAD) && next == passed;
+    Schedule schedule = due.schedule();
     schedules.replace(due.timer(), schedule, schedule.dueAt(lends ? next : next + 1, failures));
     if (lends) {
       fire(earlier.timer(), earlier.schedule(), Place.LENT);
     }
+  }
+
+  /**
+   * As {@link #giveWay}, for an object with too many schedules to move them all. Only their first
+   * is listed. Null stands for a search that is not over.
+   */
+  private void waitInBacklog(Due due, @Nullable Due earlier) {
+    backlogs.open(due.timer().object());
+    if (earlier == null) {
+      return;
+    }
+    Schedule schedule = due.schedule();
+    int failures = listBehind(due, earlier);
+    if (failures != schedule.failures()) {
+      schedules.replace(due.timer(), schedule, schedule.dueAt(schedule.due(), failures));
+    }
+    if (earlier.schedule().due() <= context.passed()) {
+      fire(earlier.timer(), earlier.schedule(), Place.AHEAD);
+    } else {
+      backlogs.await(earlier);
+    }
+  }
+
+  /** Lists a schedule if the earlier one is stalled, and gives the failures that it has then. */
+  private int listBehind(Due due, Due earlier) {
+    if (earlier.schedule().failures() == 0 || !order.holdsLaterOnes(due)) {
+      return due.schedule().failures();
+    }
+    int failures = Math.max(due.schedule().failures(), 1);
+    report(
+        due.timer(),
+        "it waits for the schedule " + earlier.timer().name(),
+        failures,
+        Stall.GAVE_WAY);
+    return failures;
   }
 
   private boolean sendsToSlowReceiver(Turns.Done done) {
@@ -303,16 +367,9 @@ final class Firings {
     return false;
   }
 
-  private void fireIfTaken(Timer timer) {
-    Schedule schedule = schedules.getTaken(timer);
-    if (schedule != null) {
-      fire(timer, schedule, Place.OUTSIDE);
-    }
-  }
-
-  private void putOff(Timer timer, Schedule schedule, CodeName code, int failures) {
-    long due = spacing.next(code, context.passed(), context.time.retryTime(Math.max(1, failures)));
-    schedules.replace(timer, schedule, schedule.dueAt(due, failures));
+  private Schedule putOff(Due due, int failures) {
+    long wanted = context.time.retryTime(Math.max(1, failures));
+    return due.schedule().dueAt(spacing.next(due.code(), context.passed(), wanted), failures);
   }
 
   private void consume(

@@ -190,7 +190,15 @@ public final class ObjectEngine {
   }
 
   public boolean anyScheduleAside() {
-    return !schedules.aside().isEmpty();
+    return firings.anyAside();
+  }
+
+  public boolean anyBacklogReady() {
+    return schedules.backlogs().anyReady();
+  }
+
+  public void fireBacklogs() {
+    firings.runBacklogs();
   }
 
   public void fireSchedulesAside() {

@@ -1,6 +1,7 @@
 package dev.skald.core.object;
 
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.object.schedule.EarliestSchedules;
 import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.object.schedule.ScheduleBook;
 import dev.skald.core.object.schedule.ScheduleBook.Due;
@@ -70,20 +71,27 @@ final class ScheduleOrder {
     if (object.hasOneSchedule || !schedules.mayOvertake(due)) {
       return due;
     }
-    List<Key> others = schedules.beside(due.timer(), MOST_READ);
-    // An interval that is catching up would otherwise search again for each occurrence.
-    object.hasOneSchedule = others.isEmpty();
-    return firstAmong(due, others);
+    return firstAmong(due, schedules.earliestPutOff(), object);
   }
 
   /** As {@link #firstToFire}, for an occurrence that has not come to the head of the queue. */
   @Nullable Due firstOfItsObject(Due due) {
-    return firstAmong(due, schedules.beside(due.timer(), MOST_READ));
+    return firstAmong(due, schedules.earliest(), null);
   }
 
-  private @Nullable Due firstAmong(Due due, List<Key> others) {
-    if (others.size() == MOST_READ) {
-      return schedules.earliestOfMany(due, this::holdsLaterOnes);
+  /** Whether {@link #firstToFire} has found its object to have too many schedules to read. */
+  boolean isOneOfMany(Due due) {
+    return schedules.earliestPutOff().knows(due.timer());
+  }
+
+  private @Nullable Due firstAmong(Due due, EarliestSchedules ofMany, @Nullable ObjectRow object) {
+    List<Key> others = ofMany.knows(due.timer()) ? null : schedules.beside(due.timer(), MOST_READ);
+    if (others == null || others.size() == MOST_READ) {
+      return ofMany.search(due, this::holdsLaterOnes);
+    }
+    if (object != null) {
+      // An interval that is catching up would otherwise search again for each occurrence.
+      object.hasOneSchedule = others.isEmpty();
     }
     return others.stream()
         .map(schedules::at)

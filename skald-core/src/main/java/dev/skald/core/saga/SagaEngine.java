@@ -609,7 +609,7 @@ public final class SagaEngine {
       }
       RunningSaga saga = running(address);
       if (hasSlowReceiver(saga)) {
-        store.setAside(address);
+        store.setAside();
       } else {
         runTimer(saga);
       }

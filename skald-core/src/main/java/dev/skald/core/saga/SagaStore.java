@@ -494,8 +494,8 @@ final class SagaStore {
   }
 
   /** Passes over the saga that {@link #firstDue} has just given. */
-  void setAside(Address first) {
-    aside.add(requireNonNull(timers.firstDue(context.passed())), first);
+  void setAside() {
+    aside.add(requireNonNull(timers.firstDue(context.passed())));
   }
 
   /** The oldest that was set aside, unless its timer has changed since. */

@@ -91,15 +91,16 @@ public final class DueQueue {
     taken.add(key);
   }
 
+  /** Leaves a row to another reader, and remembers nothing, so it may come up again. */
+  public void passOver(Key key) {
+    window.remove(key);
+  }
+
   /** Undoes {@link #take}, unless the row has been removed since. */
   public void giveBack(Key key) {
     if (taken.remove(key)) {
       show(key);
     }
-  }
-
-  public boolean anyTaken() {
-    return !taken.isEmpty();
   }
 
   public boolean isTaken(Key key) {

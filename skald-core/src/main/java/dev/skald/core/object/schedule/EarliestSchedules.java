@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers the earliest schedules of objects that have too many to read for each firing. */
-final class EarliestSchedules {
+public final class EarliestSchedules {
   private static final int MOST_OBJECTS = 4096;
   private static final int PAGE = 512;
   private static final long UNUSED_MILLIS = 600_000;
@@ -20,10 +20,16 @@ final class EarliestSchedules {
   /** One in so many of an object's schedules is kept, so a firing costs about that many reads. */
   private static final int ONE_IN = 32;
 
-  private record Entry(long occurrence, String name) {}
+  private record Entry(long occurrence, long due, String name) {
+    Entry(Timer timer, Schedule schedule) {
+      this(schedule.occurrence(), schedule.due(), timer.name());
+    }
+  }
 
   private static final Comparator<Entry> BY_TIME =
-      Comparator.comparingLong(Entry::occurrence).thenComparing(Entry::name);
+      Comparator.comparingLong(Entry::occurrence)
+          .thenComparingLong(Entry::due)
+          .thenComparing(Entry::name);
 
   private static final class OfObject {
     /** Of the rows that have been read, all that count before the horizon, and none after it. */
@@ -44,7 +50,7 @@ final class EarliestSchedules {
 
     void add(Timer timer, Schedule schedule) {
       if (schedule.occurrence() < horizon) {
-        earliest.add(new Entry(schedule.occurrence(), timer.name()));
+        earliest.add(new Entry(timer, schedule));
         if (earliest.size() > room) {
           horizon = earliest.removeLast().occurrence;
         }
@@ -55,14 +61,25 @@ final class EarliestSchedules {
   private final LinkedHashMap<Key, OfObject> objects = new LinkedHashMap<>();
   private final TurnContext context;
   private final ScheduleBook schedules;
+  private final Predicate<Schedule> among;
 
-  EarliestSchedules(TurnContext context, ScheduleBook schedules) {
+  EarliestSchedules(TurnContext context, ScheduleBook schedules, Predicate<Schedule> among) {
+    this.among = among;
     this.context = context;
     this.schedules = schedules;
   }
 
-  /** See {@link ScheduleBook#earliestOfMany}. */
-  @Nullable Due search(Due due, Predicate<Due> counts) {
+  /** Whether that schedule's object has been searched of late. */
+  public boolean knows(Timer timer) {
+    return !objects.isEmpty() && objects.containsKey(ScheduleBook.firstRowKey(timer));
+  }
+
+  /**
+   * Its object's earliest occurrence that {@code counts}, or itself if none is earlier. It reads a
+   * page or two of rows, and gives null if it must be asked again. A schedule must be replaced
+   * whenever it begins to count.
+   */
+  public @Nullable Due search(Due due, Predicate<Due> counts) {
     Timer own = due.timer();
     Key first = ScheduleBook.firstRowKey(own);
     OfObject known = remember(first);
@@ -109,7 +126,9 @@ final class EarliestSchedules {
     KeyPage page = context.rows.pageOnce(known.unread, first.endOfPrefix(), PAGE);
     for (Key row : page.keys()) {
       Due due = schedules.at(row);
-      if (due.schedule().occurrence() < known.horizon && counts.test(due)) {
+      if (due.schedule().occurrence() < known.horizon
+          && among.test(due.schedule())
+          && counts.test(due)) {
         known.add(due.timer(), due.schedule());
       }
     }
@@ -120,9 +139,9 @@ final class EarliestSchedules {
   void replace(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
     OfObject known = objects.isEmpty() ? null : objects.get(ScheduleBook.firstRowKey(timer));
     if (known != null && before != null) {
-      known.earliest.remove(new Entry(before.occurrence(), timer.name()));
+      known.earliest.remove(new Entry(timer, before));
     }
-    if (known != null && after != null) {
+    if (known != null && after != null && among.test(after)) {
       known.add(timer, after);
     }
   }

@@ -80,18 +80,22 @@ final class PutOffs {
     }
   }
 
-  /** Takes each schedule that is stored or removed. */
+  /** Takes each schedule that is stored, unless later ones may pass it. */
   void note(Address object, Schedule schedule) {
-    long due = schedule.due();
-    if (due <= schedule.occurrence()) {
-      return;
-    }
     int group = groupOf(object);
-    if (schedule.occurrence() <= unrecorded.last) {
-      setUnrecorded(unrecorded.last, Math.max(unrecorded.bound, due + CHAIN_MILLIS));
-    } else if (due > boundOf(group)) {
-      bounds[group] = due + SLACK_MILLIS;
+    if (schedule.isPutOff() && schedule.due() > boundOf(group)) {
+      bounds[group] = schedule.due() + SLACK_MILLIS;
       context.rows.put(keyOf(group), new Bound(bounds[group]));
+    }
+  }
+
+  void noteRemoved(Schedule schedule) {
+    long chained = schedule.due() + CHAIN_MILLIS;
+    if (schedule.isPutOff()
+        && schedule.occurrence() <= unrecorded.last
+        && schedule.due() <= unrecorded.bound
+        && chained > unrecorded.bound) {
+      setUnrecorded(unrecorded.last, chained);
     }
   }
 

@@ -261,9 +261,13 @@ public record Schedule(
     return new Schedule(handler, body, rule, occurrence, time, failures, offset, epoch, changes);
   }
 
+  boolean isPutOff() {
+    return due > occurrence;
+  }
+
   /** Whether it has been put behind other schedules, though it has not failed. */
   public boolean isRequeued() {
-    return failures == 0 && due > occurrence;
+    return failures == 0 && isPutOff();
   }
 
   /** A time, no sooner than {@code least}, after which none of its occurrences has fired. */

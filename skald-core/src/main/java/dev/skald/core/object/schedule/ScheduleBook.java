@@ -6,22 +6,17 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
-import dev.skald.core.state.SetAside;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Objects' schedules in order of due time, and a row for each that gives that time by its name. */
@@ -61,25 +56,19 @@ public final class ScheduleBook {
 
   private final PutOffs putOffs;
 
-  /** The groups of objects that have had a schedule taken, since none was. */
-  private final BitSet takenFrom = new BitSet();
-
-  private record Follower(Timer timer, long occurrence) {}
-
-  /** For a schedule, those that are taken until it has had its turn. None of them is earlier. */
-  private final Map<Timer, PriorityQueue<Follower>> followers = new HashMap<>();
-
   private final EarliestSchedules earliest;
+  private final EarliestSchedules earliestPutOff;
   private final TurnContext context;
   private final DueQueue timers;
-  private final SetAside aside;
+  private final Backlogs backlogs;
 
   public ScheduleBook(TurnContext context) {
     this.context = context;
     putOffs = new PutOffs(context);
     timers = context.newQueue(Table.SCHEDULE_TIMER.key());
-    aside = new SetAside(timers, context.settings.queueWindow());
-    earliest = new EarliestSchedules(context, this);
+    backlogs = new Backlogs(context.rows, this::objectOf);
+    earliest = new EarliestSchedules(context, this, schedule -> true);
+    earliestPutOff = new EarliestSchedules(context, this, Schedule::isPutOff);
   }
 
   public void tick() {
@@ -95,27 +84,38 @@ public final class ScheduleBook {
    * Replaces {@code before}, which must be what {@link #get} gives. Null stands for no schedule.
    */
   public void replace(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
+    if (after != null) {
+      putOffs.note(timer.object(), after);
+    }
+    replacePassable(timer, before, after);
+  }
+
+  /** As {@link #replace}, with a schedule that later ones may pass, and so need not look for. */
+  public void replacePassable(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
     Key row = rowKey(timer);
     earliest.replace(timer, before, after);
+    earliestPutOff.replace(timer, before, after);
     if (before != null) {
-      putOffs.note(timer.object(), before);
-      timers.remove(timerKey(timer, before.due()));
+      putOffs.noteRemoved(before);
+      Key key = timerKey(timer, before.due());
+      timers.remove(key);
+      backlogs.remove(timer, key);
       if (after == null) {
         context.rows.deleteSettled(row);
       } else {
         context.rows.delete(row);
-      }
-      PriorityQueue<Follower> waiting = followers.isEmpty() ? null : followers.remove(timer);
-      if (waiting != null) {
-        releaseFirst(waiting);
       }
       if (before.failures() > 0 && (after == null || after.failures() == 0)) {
         context.stalledWork.clear(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
       }
     }
     if (after != null) {
-      putOffs.note(timer.object(), after);
-      timers.add(timerKey(timer, after.due()), after);
+      Key key = timerKey(timer, after.due());
+      if (backlogs.takeNew(timer, after, key)) {
+        context.rows.insert(key, after);
+      } else {
+        timers.add(key, after);
+      }
       context.rows.insert(row, new DueAt(after.due()));
       if (after.isRequeued()) {
         lagsByType.merge(
@@ -125,30 +125,6 @@ public final class ScheduleBook {
                 lag.millis > old.millis || lag.at - old.at > LAG_RENEWED_MILLIS ? lag : old);
       }
     }
-  }
-
-  /** Gives back the earliest. The rest would only give way to it, so they follow it at once. */
-  private void releaseFirst(PriorityQueue<Follower> waiting) {
-    for (Follower first; (first = waiting.poll()) != null; ) {
-      Schedule schedule = getTaken(first.timer);
-      if (schedule != null && schedule.occurrence() == first.occurrence) {
-        timers.giveBack(timerKey(first.timer, schedule.due()));
-        if (!waiting.isEmpty()) {
-          followers.merge(first.timer, waiting, ScheduleBook::joined);
-        }
-        return;
-      }
-    }
-  }
-
-  private static PriorityQueue<Follower> joined(
-      PriorityQueue<Follower> some, PriorityQueue<Follower> others) {
-    if (some.size() < others.size()) {
-      others.addAll(some);
-      return others;
-    }
-    some.addAll(others);
-    return some;
   }
 
   /**
@@ -166,18 +142,9 @@ public final class ScheduleBook {
     }
   }
 
-  /** Whether an earlier occurrence may be behind it, or out of the queue. */
+  /** Whether an earlier occurrence may be behind it in the queue. */
   public boolean mayOvertake(Due due) {
-    Address object = due.timer.object();
-    return due.occurrence() <= putOffs.bound(object)
-        || (timers.anyTaken() && takenFrom.get(PutOffs.groupOf(object)));
-  }
-
-  private void noteTaken(Timer timer) {
-    if (!timers.anyTaken()) {
-      takenFrom.clear();
-    }
-    takenFrom.set(PutOffs.groupOf(timer.object()));
+    return due.occurrence() <= putOffs.bound(due.timer.object());
   }
 
   /** The rows of up to {@code limit} other schedules of the same object. */
@@ -190,58 +157,43 @@ public final class ScheduleBook {
         .toList();
   }
 
-  /**
-   * Its object's earliest occurrence that {@code counts}, or itself if none is earlier. It reads a
-   * page or two of rows, and gives null if it must be asked again. A schedule must be replaced
-   * whenever it begins to count.
-   */
-  public @Nullable Due earliestOfMany(Due due, Predicate<Due> counts) {
-    return earliest.search(due, counts);
+  /** The search among all the schedules of an object that has many. */
+  public EarliestSchedules earliest() {
+    return earliest;
   }
 
-  /** Passes over a schedule until {@code taken} is replaced. Nothing is written. */
-  public void follow(Due due, Timer taken) {
-    take(due.timer, due.schedule);
-    followers
-        .computeIfAbsent(
-            taken, unused -> new PriorityQueue<>(Comparator.comparingLong(Follower::occurrence)))
-        .add(new Follower(due.timer, due.schedule.occurrence()));
-  }
-
-  /** Passes over a schedule that is due, until it is replaced. Another leader would not. */
-  public void take(Timer timer, Schedule schedule) {
-    noteTaken(timer);
-    timers.take(timerKey(timer, schedule.due()));
-  }
-
-  /** The schedule, unless it has been replaced or cancelled since it was taken. */
-  public @Nullable Schedule getTaken(Timer timer) {
-    Schedule schedule = get(timer);
-    return schedule != null && timers.isTaken(timerKey(timer, schedule.due())) ? schedule : null;
+  /** The same among those that have been put off, which alone can be out of order in the queue. */
+  public EarliestSchedules earliestPutOff() {
+    return earliestPutOff;
   }
 
   public boolean anyDue() {
     return timers.firstDue(context.passed()) != null;
   }
 
-  /** There must be {@link #anyDue}. */
-  public Due firstDue() {
-    return dueAt(requireNonNull(timers.firstDue(context.passed())));
+  /** There must be {@link #anyDue}. Null means that it has joined its object's backlog. */
+  public @Nullable Due firstDue() {
+    Key key = requireNonNull(timers.firstDue(context.passed()));
+    Due due = dueAt(key);
+    if (backlogs.take(due, key)) {
+      timers.passOver(key);
+      return null;
+    }
+    return due;
   }
 
-  public SetAside aside() {
-    return aside;
+  public Backlogs backlogs() {
+    return backlogs;
   }
 
-  public void setAside(Timer timer, Schedule schedule) {
-    noteTaken(timer);
-    aside.add(timerKey(timer, schedule.due()), timer.object());
-  }
-
-  /** The oldest that was set aside, unless it has been replaced or cancelled since. */
-  public @Nullable Due release() {
-    Key key = aside.release();
+  /** There must be {@link Backlogs#anyReady}. Null means that it must be asked again. */
+  public @Nullable Due firstOfBacklog() {
+    Key key = backlogs.next();
     return key == null ? null : dueAt(key);
+  }
+
+  private Address objectOf(Key key) {
+    return readTimer(timers.rest(key)).object();
   }
 
   private Due dueAt(Key key) {
@@ -250,9 +202,7 @@ public final class ScheduleBook {
 
   /** Whose schedules come first among those that are due. */
   public List<Address> nextObjects(int limit) {
-    return timers.peek(context.passed(), limit).stream()
-        .map(key -> readTimer(timers.rest(key)).object())
-        .toList();
+    return timers.peek(context.passed(), limit).stream().map(this::objectOf).toList();
   }
 
   public long nextDue() {
@@ -271,14 +221,10 @@ public final class ScheduleBook {
   /** For each type among the first schedules that are due, how late its oldest is. */
   public void findLate(int limit, ObjLongConsumer<String> lateMillis) {
     Consumer<Key> report =
-        key ->
-            lateMillis.accept(
-                readTimer(timers.rest(key)).object().type(), context.passed() - timers.due(key));
+        key -> lateMillis.accept(objectOf(key).type(), context.passed() - timers.due(key));
     lagsByType.values().removeIf(lag -> context.passed() - lag.at > LAG_SHOWN_MILLIS);
     lagsByType.forEach((type, lag) -> lateMillis.accept(type, lag.millis));
-    if (!aside.isEmpty()) {
-      report.accept(aside.oldest());
-    }
+    backlogs.firstKeys(limit).forEach(report);
     if (anyDue()) {
       timers.peek(context.passed(), limit).forEach(report);
     }
