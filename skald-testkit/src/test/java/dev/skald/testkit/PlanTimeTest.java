@@ -51,7 +51,7 @@ class PlanTimeTest {
       @Override
       public CompletionStage<String> run(Till till, Attempt attempt) {
         till.charged.add(card);
-        return till.charged.size() == 1
+        return till.charged.size() == 1 || card.equals("empty")
             ? till.after
                 .apply(card.equals("slow") ? 9300 : 1)
                 .thenCompose(
@@ -198,5 +198,19 @@ class PlanTimeTest {
     agency.runTrip(5000);
 
     assertThat(agency.till.charged).containsExactly("own", "own");
+  }
+
+  @Test
+  void theRoundThatFollowsARestIsTheOneThatWasChosen() {
+    var agency =
+        new Agency(
+            plan ->
+                plan.step("charge", (in, done) -> new Till.Charge("empty"))
+                    .retryRefusalsIf("unavailable"::equals, ofSeconds(1), ofSeconds(1))
+                    .retryRefusalsIf("no funds"::equals, ofSeconds(1))
+                    .orElse("spare", (in, done) -> new Till.Charge("spare")));
+    agency.runTrip(10_000);
+
+    assertThat(agency.till.charged).containsExactly("empty", "empty", "spare");
   }
 }

@@ -52,6 +52,7 @@ public record Bill(
         .orElse("loan", (bill, done) -> bill.loan.hold(done, "loan", 0));
     plan.alongside()
         .step("fee", (bill, done) -> bill.fee.hold(done, "fee", 0))
+        .retryRefusalsIf(reason -> false, REST)
         .retryRefusals(REST)
         .orElse("waiver", (bill, done) -> Trip.Leg.to(bill.fee.account()).hold(done, "waiver", 0));
     Result<Optional<Integer>> paid =

@@ -8,6 +8,7 @@ import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.SagaModel;
+import dev.skald.model.wire.Format;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +54,14 @@ record Tries(TurnContext context, Planner planner) {
   @Nullable Next advance(RunningSaga saga, SagaModel model, Branch branch) throws Failure {
     Try refused = requireNonNull(branch.attempt);
     boolean rested = branch.state() == Branch.State.RESTED;
-    int number = rested ? refused.number() + 1 : choose(saga, model, branch, refused);
+    // Format 6 stores no choice, so the same refusal has it made again.
+    int number = refused.next() != 0 ? refused.next() : choose(saga, model, branch, refused);
     StepOptions.Try<Object> next = model.laterTry(branch.step, number);
     if (!rested && !next.rest().isZero()) {
       branch.become(Branch.State.RESTING);
+      if (context.rows.writes(Format.V7)) {
+        branch.attempt = refused.restingFor(number);
+      }
       saga.phaseAt = context.now();
       branch.time = saga.phaseAt + next.rest().toMillis();
       return null;
