@@ -2,6 +2,7 @@ package dev.skald.api;
 
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a {@link Service} treats idempotency keys, as its documentation says.
  *
- * @param header the header in which it reads a request's key
+ * @param header the header in which it reads a request's key, or null if that has not been declared
  * @param lifetime the shortest time for which it remembers a key, or null if that has not been
  *     declared. A call that is still unknown at nine tenths of this is not repeated, and waits for
  *     an operator. So with zero, or null, a call in doubt is never repeated.
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param account what {@link Service#withAccount} has declared, or null
  */
 public record KeyPolicy(
-    String header,
+    @Nullable String header,
     @Nullable Duration lifetime,
     boolean sharedByHosts,
     boolean lateEffects,
@@ -33,6 +34,8 @@ public record KeyPolicy(
     Set<String> credentialParameters,
     @Nullable String account) {
   private static final Pattern HEADER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
+
+  private static final String USUAL_HEADER = "Idempotency-Key";
 
   /** Headers that Skald or HTTP itself gives another value. */
   private static final Set<String> TAKEN =
@@ -49,7 +52,7 @@ public record KeyPolicy(
   /** Sends keys as {@code Idempotency-Key}. Add the service's {@link #withLifetime lifetime}. */
   public static final KeyPolicy DEFAULT =
       new KeyPolicy(
-          "Idempotency-Key",
+          null,
           null,
           false,
           false,
@@ -59,10 +62,11 @@ public record KeyPolicy(
 
   /** Stripe keeps a key for 24 hours, and may complete a charge after it has answered 500. */
   public static final KeyPolicy STRIPE =
-      DEFAULT.withLifetime(Duration.ofHours(24)).withLateEffects();
+      DEFAULT.withHeader(USUAL_HEADER).withLifetime(Duration.ofHours(24)).withLateEffects();
 
   /** Adyen keeps a key for 7 days, in the region that received it. */
-  public static final KeyPolicy ADYEN = DEFAULT.withLifetime(Duration.ofDays(7));
+  public static final KeyPolicy ADYEN =
+      DEFAULT.withHeader(USUAL_HEADER).withLifetime(Duration.ofDays(7));
 
   /** PayPal reads {@code PayPal-Request-Id}. Its Vault API keeps one for only 3 hours. */
   public static final KeyPolicy PAYPAL =
@@ -72,7 +76,8 @@ public record KeyPolicy(
     if (lifetime != null && lifetime.isNegative()) {
       throw new IllegalArgumentException("The key lifetime can't be negative");
     }
-    if (!HEADER.matcher(header).matches() || TAKEN.contains(header.toLowerCase(Locale.ROOT))) {
+    if (header != null
+        && (!HEADER.matcher(header).matches() || TAKEN.contains(header.toLowerCase(Locale.ROOT)))) {
       throw new IllegalArgumentException(
           "\"" + header + "\" can't be the name of an idempotency key's header");
     }
@@ -86,9 +91,15 @@ public record KeyPolicy(
     }
   }
 
+  /** {@code Idempotency-Key}, unless another has been declared. */
+  @Override
+  public String header() {
+    return header == null ? USUAL_HEADER : header;
+  }
+
   public KeyPolicy withHeader(String header) {
     return new KeyPolicy(
-        header,
+        Objects.requireNonNull(header, "header"),
         lifetime,
         sharedByHosts,
         lateEffects,
@@ -150,6 +161,21 @@ public record KeyPolicy(
         failuresAreFinal,
         credentialParameters,
         account);
+  }
+
+  /** This policy, with each part that it does not declare taken from an earlier one. */
+  KeyPolicy over(KeyPolicy earlier) {
+    KeyPolicy ofFailures = lateEffects || failuresAreFinal ? this : earlier;
+    return new KeyPolicy(
+        header == null ? earlier.header : header,
+        lifetime == null ? earlier.lifetime : lifetime,
+        sharedByHosts || earlier.sharedByHosts,
+        ofFailures.lateEffects,
+        ofFailures.failuresAreFinal,
+        credentialParameters.containsAll(DEFAULT.credentialParameters)
+            ? inLowerCase(credentialParameters, earlier.credentialParameters.toArray(String[]::new))
+            : credentialParameters,
+        account == null ? earlier.account : account);
   }
 
   private static Set<String> inLowerCase(Set<String> names, String... more) {

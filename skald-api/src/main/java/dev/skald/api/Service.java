@@ -70,14 +70,11 @@ public record Service<P>(
   }
 
   /**
-   * Declares how the service treats idempotency keys, such as {@link KeyPolicy#STRIPE}. An account
-   * or a lifetime that has been declared stays, unless the policy has one.
+   * Declares how the service treats idempotency keys, such as {@link KeyPolicy#STRIPE}. Whatever
+   * has been declared stays, unless the policy declares that part too.
    */
   public Service<P> withKeys(KeyPolicy policy) {
-    Duration lifetime = keys.lifetime();
-    KeyPolicy timed =
-        policy.lifetime() == null && lifetime != null ? policy.withLifetime(lifetime) : policy;
-    return with(timed.account() == null ? timed.withAccount(keys.account()) : timed);
+    return with(policy.over(keys));
   }
 
   /**

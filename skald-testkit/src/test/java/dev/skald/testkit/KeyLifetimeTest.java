@@ -58,6 +58,19 @@ class KeyLifetimeTest {
   private Cluster cluster;
 
   @Test
+  void aPolicyChangesOnlyThePartsThatItDeclares() {
+    KeyPolicy first = KeyPolicy.PAYPAL.withLateEffects().withCredentialParameters("nonce");
+    Service<String> service = Service.of("bank", String.class, "").withKeys(first);
+
+    Service<String> shared = service.withKeys(KeyPolicy.DEFAULT.withSharedHosts());
+    assertThat(shared.keys()).isEqualTo(first.withSharedHosts());
+    assertThat(shared.withKeys(KeyPolicy.DEFAULT.withoutLateEffects()).keys())
+        .isEqualTo(first.withSharedHosts().withoutLateEffects());
+    assertThat(shared.withKeys(KeyPolicy.DEFAULT.withHeader("Idempotency-Key")).keys().header())
+        .isEqualTo("Idempotency-Key");
+  }
+
+  @Test
   void theTestKitRefusesAServiceWithNoLifetime() {
     App declared = shop(bank(0).withKeyLifetime(Duration.ZERO));
     App headerOnly = shop(bank(0).withKeys(KeyPolicy.DEFAULT.withHeader("Request-Id")));
