@@ -89,10 +89,19 @@ public final class Http {
     byte[] body();
 
     /**
-     * Reads the body as JSON in UTF-8, or else in its declared charset, ignoring fields that {@code
-     * type} lacks. It throws rather than make up a value, as for a primitive that is missing.
+     * Reads the body as JSON in its declared charset, or else in UTF-8, ignoring fields that {@code
+     * type} lacks. It throws rather than make up a value, as for a primitive that is missing. A
+     * number is a time only for a field with {@code @JsonFormat(shape = NUMBER)}.
      */
     <T> T json(Class<T> type);
+
+    /**
+     * Reads a worker's result, by the rules for a client's body. Only a field that {@code type}
+     * lacks in every spelling is passed over, since workers are deployed first.
+     */
+    default <T> T workersResult(Class<T> type) {
+      return json(type);
+    }
 
     /**
      * The failure for an answer that settles nothing. It obeys {@code Retry-After}, given in

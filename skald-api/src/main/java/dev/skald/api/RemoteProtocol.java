@@ -91,7 +91,7 @@ final class RemoteProtocol {
     }
     applied(answer);
     Class<?> result = STEPS.get(step.getClass()).result();
-    return result == Void.class ? null : (R) answer.json(result);
+    return result == Void.class ? null : (R) answer.workersResult(result);
   }
 
   /** Returns only if a worker says that it has done the work. */

@@ -3,6 +3,7 @@ package dev.skald.testkit;
 import dev.skald.api.Http;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.OutsideJson;
+import dev.skald.model.json.WorkerJson;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -34,5 +35,10 @@ public record FakeResponse(int status, Map<String, String> headers, byte[] body)
   @Override
   public <T> T json(Class<T> type) {
     return OutsideJson.read(body, header("Content-Type").orElse(null), type);
+  }
+
+  @Override
+  public <T> T workersResult(Class<T> type) {
+    return WorkerJson.read(body, type);
   }
 }

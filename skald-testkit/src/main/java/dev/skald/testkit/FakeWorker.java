@@ -99,6 +99,6 @@ public final class FakeWorker implements FakeService {
   }
 
   private static FakeResponse answer(int status, String outcome, @Nullable Object body) {
-    return new FakeResponse(status, Map.of("skald-outcome", outcome), Json.write(body));
+    return new FakeResponse(status, Map.of("skald-outcome", outcome), Json.writeRequest(body));
   }
 }

@@ -1,6 +1,7 @@
 package dev.skald.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,10 +17,15 @@ import dev.skald.testkit.SagaRun.Status;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Skald's side of a step that a worker runs. {@code clients/tests} has the workers' side. */
 class RemoteStepsTest {
@@ -29,6 +35,10 @@ class RemoteStepsTest {
 
   record Seats(URI endpoint, String secret) implements RemoteService {
     record Hold(int row) implements RemoteStep<Long> {}
+
+    record Upgrade(int row) implements RemoteStep<Voucher> {}
+
+    record Voucher(String voucherCode, OffsetDateTime expires, Optional<String> giftNote) {}
 
     @Named("print-ticket")
     record Print(int row) implements RemoteStep<Void> {}
@@ -66,6 +76,38 @@ class RemoteStepsTest {
               }
               return null;
             });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'voucherCode': 'V', 'expires': '2030-01-31T09:00:00Z'} | COMPLETED",
+        "{'later': [{}], 'voucherCode': 'V', 'expires': '2030-01-31T09:00:00Z'} | COMPLETED",
+        "{'voucher_code': 'V', 'expires': '2030-01-31T09:00:00Z'} | RUNNING",
+        "{'voucherCode': 'V', 'expires': '2030-01-31T09:00:00Z', 'gift_note': 'Hi'} | RUNNING",
+        "{'voucherCode': null, 'expires': '2030-01-31T09:00:00Z'} | RUNNING",
+        "{'voucherCode': 7, 'expires': '2030-01-31T09:00:00Z'} | RUNNING",
+        "{'voucherCode': 'V', 'expires': 1896080400000} | RUNNING",
+        "{'voucherCode': 'V', 'expires': ''} | RUNNING"
+      })
+  void aResultIsReadAsStrictlyAsAClientsBodyButMayHaveLaterFields(String result, Status status) {
+    Saga<Integer, Seats.Voucher> upgrade =
+        Saga.of(
+            "upgrade",
+            Integer.class,
+            plan -> plan.step("upgrade", (row, done) -> new Seats.Upgrade(row)));
+    Sim sim = Sim.of(app(OLD).saga(upgrade));
+    byte[] body = result.replace('\'', '"').getBytes(UTF_8);
+    sim.serve(
+        "seats.example",
+        request -> new FakeResponse(200, Map.of("skald-outcome", "applied"), body));
+
+    SagaRun<Seats.Voucher> run = sim.start(upgrade, "u", 1);
+    sim.advance(Duration.ofSeconds(2));
+
+    assertThat(run.status()).isEqualTo(status);
   }
 
   @Test

@@ -26,9 +26,8 @@ public final class DeclaredCharset {
   }
 
   /**
-   * The JSON in an encoding of Unicode, which {@link Parsers} tells apart and checks. JSON is UTF-8
-   * by its standard, and servers add their default charset to any answer, so bytes that spell UTF-8
-   * outrank the header. A name that is no charset's declares nothing.
+   * The JSON in an encoding of Unicode, which {@link Parsers} tells apart and checks. A byte order
+   * mark outranks the header. A name that is no charset's declares nothing.
    */
   public static byte[] inUnicode(byte[] json, @Nullable String contentType) {
     Charset charset;
@@ -37,22 +36,13 @@ public final class DeclaredCharset {
     } catch (IllegalArgumentException unknown) {
       return json;
     }
-    if (charset.name().startsWith("UTF-") || charset.equals(US_ASCII) || spellsUtf8(json)) {
+    if (charset.name().startsWith("UTF-") || charset.equals(US_ASCII) || Json.hasMark(json)) {
       return json;
     }
     try {
       return charset.newDecoder().decode(ByteBuffer.wrap(json)).toString().getBytes(UTF_8);
     } catch (CharacterCodingException malformed) {
       throw new BadJsonException("The body is not in " + charset + ", as its Content-Type says");
-    }
-  }
-
-  /** Bytes that are all ASCII don't count, since ISO-2022-JP has no others. */
-  private static boolean spellsUtf8(byte[] json) {
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(json)).length() < json.length;
-    } catch (CharacterCodingException other) {
-      return false;
     }
   }
 }

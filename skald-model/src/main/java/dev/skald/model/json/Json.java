@@ -269,13 +269,16 @@ public final class Json {
     return isBlank(json) ? EMPTY_OBJECT : json;
   }
 
+  /** Whether it begins with UTF-8's byte order mark. */
+  static boolean hasMark(byte[] json) {
+    return json.length >= 3
+        && json[0] == (byte) 0xEF
+        && json[1] == (byte) 0xBB
+        && json[2] == (byte) 0xBF;
+  }
+
   static boolean isBlank(byte[] json) {
-    boolean hasMark =
-        json.length >= 3
-            && json[0] == (byte) 0xEF
-            && json[1] == (byte) 0xBB
-            && json[2] == (byte) 0xBF;
-    for (int i = hasMark ? 3 : 0; i < json.length; i++) {
+    for (int i = hasMark(json) ? 3 : 0; i < json.length; i++) {
       if (json[i] != ' ' && json[i] != '\n' && json[i] != '\r' && json[i] != '\t') {
         return false;
       }

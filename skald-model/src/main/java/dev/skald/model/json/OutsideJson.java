@@ -1,9 +1,7 @@
 package dev.skald.model.json;
 
-import java.time.Instant;
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
@@ -61,7 +59,7 @@ public final class OutsideJson {
       if (bean.getBeanClass().isPrimitive()) {
         return new Required(standard);
       }
-      return bean.getBeanClass() == Instant.class ? new InSeconds(standard) : standard;
+      return NumberedTimes.guard(bean.getBeanClass(), standard);
     }
   }
 
@@ -79,29 +77,6 @@ public final class OutsideJson {
     @Override
     public Object getAbsentValue(DeserializationContext context) {
       return context.reportInputMismatch(handledType(), "It is missing");
-    }
-  }
-
-  /** A number is read as seconds, so milliseconds would be tens of thousands of years away. */
-  private static final class InSeconds extends DelegatingDeserializer {
-    private static final Instant LATEST = Instant.parse("9999-12-31T23:59:59.999999999Z");
-
-    InSeconds(ValueDeserializer<?> standard) {
-      super(standard);
-    }
-
-    @Override
-    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
-      return new InSeconds(standard);
-    }
-
-    @Override
-    public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) {
-      Object value = _delegatee.deserialize(parser, context);
-      if (value instanceof Instant time && time.isAfter(LATEST)) {
-        throw Problems.field(parser, "is too late for a time in seconds");
-      }
-      return value;
     }
   }
 }

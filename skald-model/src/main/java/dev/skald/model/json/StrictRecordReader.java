@@ -98,6 +98,11 @@ final class StrictRecordReader extends StdDeserializer<Object> {
     for (; index != PropertyNameMatcher.MATCH_END_OBJECT; index = parser.nextNameMatch(names)) {
       if (index < 0) {
         List<String> known = Arrays.stream(fields).map(Field::name).toList();
+        if (WorkerJson.mayPassOver(parser.currentName(), known, context)) {
+          parser.nextToken();
+          parser.skipChildren();
+          continue;
+        }
         throw Problems.field(parser, "is unknown; the fields are " + known)
             .prependPath(type, parser.currentName());
       }

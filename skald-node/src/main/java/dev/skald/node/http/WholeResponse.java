@@ -2,6 +2,7 @@ package dev.skald.node.http;
 
 import dev.skald.api.Http;
 import dev.skald.model.json.OutsideJson;
+import dev.skald.model.json.WorkerJson;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -29,5 +30,10 @@ public record WholeResponse(int status, Headers headers, byte[] body, boolean ke
   @Override
   public <T> T json(Class<T> type) {
     return OutsideJson.read(body, headers.first(HttpHeaderNames.CONTENT_TYPE), type);
+  }
+
+  @Override
+  public <T> T workersResult(Class<T> type) {
+    return WorkerJson.read(body, type);
   }
 }

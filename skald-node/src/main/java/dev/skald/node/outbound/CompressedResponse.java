@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 
 import dev.skald.api.Http;
 import dev.skald.model.json.OutsideJson;
+import dev.skald.model.json.WorkerJson;
 import dev.skald.node.http.WholeResponse;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -74,6 +75,11 @@ final class CompressedResponse implements Http.Response {
   @Override
   public <T> T json(Class<T> type) {
     return OutsideJson.read(body(), sent.headers().first(CONTENT_TYPE), type);
+  }
+
+  @Override
+  public <T> T workersResult(Class<T> type) {
+    return WorkerJson.read(body(), type);
   }
 
   /** Some servers name a charset here. As for browsers, what is no coding changes nothing. */

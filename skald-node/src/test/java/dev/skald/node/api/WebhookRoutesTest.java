@@ -133,14 +133,18 @@ class WebhookRoutesTest extends ApiFixture {
   }
 
   @Test
-  void anEventInUtf8IsReadSoThoughItsSenderDeclaresLatin1() throws IOException {
+  void anEventIsReadInItsDeclaredCharset() throws IOException {
     serve(Duration.ofMinutes(1));
     String type = "Content-Type: application/json; charset=ISO-8859-1";
 
     Wire.Reply reply =
         ask("POST /v1/webhooks/psp", "", "{\"kind\":\"reçu\"}", "signature: 7", type);
 
-    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.status()).as("in Latin-1, its bytes spell another kind").isEqualTo(500);
+    String utf8 = "Content-Type: application/json; charset=UTF-8";
+    assertThat(
+            ask("POST /v1/webhooks/psp", "", "{\"kind\":\"reçu\"}", "signature: 7", utf8).status())
+        .isEqualTo(200);
   }
 
   @Test

@@ -567,8 +567,7 @@ class SecureCallsTest {
               echo(uri, json.getBytes(Charset.forName(charset)), null, charset).json(String.class))
           .isEqualTo("Zoë");
     }
-    for (String charset :
-        List.of("utf8", "us-ascii", "binary", "ISO-8859-1", "windows-1251", "GBK", "\"\"")) {
+    for (String charset : List.of("utf8", "us-ascii", "binary", "\"\"")) {
       assertThat(echo(uri, json.getBytes(UTF_8), null, charset).json(String.class))
           .isEqualTo("Zoë");
     }
