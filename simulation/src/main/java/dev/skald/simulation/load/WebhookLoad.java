@@ -13,6 +13,7 @@ import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.deploy.KeptKeys;
+import dev.skald.model.wire.Format;
 import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Purse;
 import dev.skald.simulation.lab.Sale;
@@ -90,7 +91,12 @@ public final class WebhookLoad implements Load {
                 client.soon(() -> post(payment, tries + 1));
               }
             })
-        .start(ALWAYS_A_LEDGER, null);
+        .start(ALWAYS_A_LEDGER, writesFormat7(), null);
+  }
+
+  private boolean writesFormat7() {
+    return cluster.nodes().stream()
+        .anyMatch(node -> node.up() && node.host().clusterMap().agreement().writes(Format.V7));
   }
 
   private static void check(Payment payment, boolean repeat, Response response) {

@@ -32,6 +32,7 @@ public final class Names {
   private static final int NAMED_CALL = 2;
   private static final int PASSED_OVER_SIGNAL = 3;
   private static final int WEBHOOK_EVENT = 4;
+  private static final int SIGNAL_OUTSIDE_LEDGER = 5;
 
   private final Rows rows;
   private final Loop loop;
@@ -83,6 +84,11 @@ public final class Names {
   /** The row that says that a saga has passed over a signal with that value. */
   public Key rowOfPassedOver(Address saga, String signal, long valueHash) {
     return rowOf(saga, hash(begin(PASSED_OVER_SIGNAL, saga).string(signal).i64(valueHash)));
+  }
+
+  /** The row that says that a saga has taken a signal that came with no event's id. */
+  public Key rowOfSignalOutsideLedger(Address saga, String signal) {
+    return rowOf(saga, hash(begin(SIGNAL_OUTSIDE_LEDGER, saga).string(signal)));
   }
 
   /** A row about a webhook's event, which goes with the hash {@code owner}. */

@@ -162,6 +162,7 @@ final class Dispatcher {
       case Request.Watch watch -> watchers.add(watch, group, answer);
       case Request.Signal signal -> answer.accept(signal(signal));
       case Request.OpenEvent open -> answer.accept(events.open(open));
+      case Request.CheckOffer check -> answer.accept(events.check(check));
       case Request.SettleOffer settle -> answer.accept(events.settle(settle));
       case Request.Cancel cancel -> answer.accept(sagas.cancel(cancel));
       case Request.Purge purge -> answer.accept(sagas.purge(purge));

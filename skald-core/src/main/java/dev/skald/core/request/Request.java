@@ -454,6 +454,17 @@ public sealed interface Request {
     public void check() {}
   }
 
+  /** Succeeds if the offer has been taken, and is refused if not. Since format 7. */
+  record CheckOffer(int hash, Offer offer) implements OfEvent {
+    @Override
+    public boolean writes() {
+      return false;
+    }
+
+    @Override
+    public void check() {}
+  }
+
   /** Removes an ended saga's input and results, and answers as {@link Inspect} does. */
   record Purge(Address address, String caller) implements Addressed {}
 

@@ -46,7 +46,8 @@ public final class RequestCodec {
     KEYED_START,
     SAME_COURSE,
     ARM,
-    WATCH
+    WATCH,
+    CHECK_OFFER
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -86,6 +87,8 @@ public final class RequestCodec {
         out.u8(Tag.OPEN_EVENT.ordinal()).string(r.eventId()).string(r.route());
         yield r.itinerary().writeTo(strings(r.others(), out)).varint(r.settledBelow());
       }
+      case Request.CheckOffer r ->
+          r.offer().writeTo(out.u8(Tag.CHECK_OFFER.ordinal()).i32(r.hash()));
       case Request.SettleOffer r ->
           r.offer().writeTo(out.u8(Tag.SETTLE_OFFER.ordinal()).i32(r.hash())).bool(r.taken());
       case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller()).bool(r.operator());
@@ -159,6 +162,7 @@ public final class RequestCodec {
       case OPEN_EVENT ->
           new Request.OpenEvent(
               in.string(), in.string(), in.list(Input::string), Itinerary.read(in), in.varint());
+      case CHECK_OFFER -> new Request.CheckOffer(in.i32(), Offer.read(in));
       case SETTLE_OFFER -> new Request.SettleOffer(in.i32(), Offer.read(in), in.bool());
       case HOLD, RETIRED -> throw new MalformedException("that request is no longer sent");
       case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());

@@ -66,7 +66,13 @@ final class Interventions {
   }
 
   SagaRow signal(Request.Signal request) throws Failure {
-    SagaRow loaded = openToClients(request.address());
+    LateEvents late = new LateEvents(context);
+    SagaRow loaded;
+    try {
+      loaded = openToClients(request.address());
+    } catch (Failure missing) {
+      throw late.answer(request, missing);
+    }
     int version = request.planVersion();
     if (version == 0 && request.isFromWebhook()) {
       // A node of 0.5.0 sends this until it has heard from its cluster. It would leave no verdict.
@@ -107,6 +113,7 @@ final class Interventions {
       throw new Failure(ResultCode.CONFLICT, PASSED_OVER);
     }
     machine.unusedSignals.acknowledge(saga.current(), request);
+    late.taken(request);
     return saga.current();
   }
 

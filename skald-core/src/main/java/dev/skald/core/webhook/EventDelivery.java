@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * messages, it makes the sequence's offers in turn, and each gets the verdict that it got before.
  * Otherwise it withdraws them all, and begins another sequence only if none had been taken.
  *
+ * <p>A shard can lose its verdicts when a node is assumed lost. So before the first offer is made,
+ * the later receivers are asked whether they have taken theirs.
+ *
  * <p>Each name that the webhook may have had can have a sequence too. Their offers are withdrawn
  * before any is made.
  *
@@ -52,6 +55,7 @@ public final class EventDelivery {
 
   private int sequences;
   private boolean beforeLedger;
+  private boolean canCheckOffers;
 
   public EventDelivery(
       WebhookEvent event, BiConsumer<Request, Consumer<Response>> core, Consumer<Response> done) {
@@ -69,7 +73,8 @@ public final class EventDelivery {
   }
 
   /** Delivers the event. {@code drainedAt} stands in for the time at which the ledger began. */
-  public void start(KeptKeys keys, @Nullable Instant drainedAt) {
+  public void start(KeptKeys keys, boolean writesFormat7, @Nullable Instant drainedAt) {
+    canCheckOffers = writesFormat7;
     Source source = event.source();
     if (source == null) {
       visit(null, 0);
@@ -101,7 +106,10 @@ public final class EventDelivery {
               && stored.messages() == own.messages()
               && isOwn(sequence.route())) {
             withdraw(
-                all.subList(1, all.size()), 0, () -> visit(sequence, 0), unused -> reopen(all));
+                all.subList(1, all.size()),
+                0,
+                () -> visitIfUntaken(sequence, 1),
+                unused -> reopen(all));
           } else {
             reopen(all);
           }
@@ -115,6 +123,25 @@ public final class EventDelivery {
 
   private List<OfferSequence> ownFirst(List<OfferSequence> all) {
     return all.stream().sorted(Comparator.comparing(sequence -> !isOwn(sequence.route()))).toList();
+  }
+
+  /** Makes the first offer, unless one from that position on has been taken. */
+  private void visitIfUntaken(OfferSequence sequence, int position) {
+    List<Integer> receivers = sequence.itinerary().receivers();
+    if (position >= receivers.size() || !canCheckOffers) {
+      visit(sequence, 0);
+      return;
+    }
+    int receiver = receivers.get(position);
+    core.accept(
+        new Request.CheckOffer(receiver, sequence.offer(event.id(), position)),
+        response -> {
+          switch (response.code()) {
+            case REFUSED -> visitIfUntaken(sequence, position + 1);
+            case OK -> done.accept(takenBefore(sequence, receiver));
+            default -> done.accept(response);
+          }
+        });
   }
 
   /** An event with no id has no sequence, and no call. */

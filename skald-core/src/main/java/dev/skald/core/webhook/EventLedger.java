@@ -129,6 +129,12 @@ public final class EventLedger {
     return verdict.answer(ResultCode.REFUSED);
   }
 
+  public Response check(Request.CheckOffer request) {
+    return context.rows.get(keyOf(request.hash(), request.offer()), Verdict::read) == Verdict.TAKEN
+        ? Response.ok(Bytes.EMPTY)
+        : Response.problem(ResultCode.REFUSED, "that offer has not been taken");
+  }
+
   private Key keyOf(int hash, Offer offer) {
     return keyOf(hash, offer.writeTo(new Output(64).bool(true)));
   }

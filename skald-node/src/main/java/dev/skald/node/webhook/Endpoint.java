@@ -7,6 +7,7 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.webhook.EventDelivery;
 import dev.skald.model.deploy.Agreement;
+import dev.skald.model.wire.Format;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Headers;
 import dev.skald.node.http.Rejection;
@@ -115,7 +116,7 @@ public final class Endpoint {
                   event,
                   (request, then) -> loop.execute(() -> core.accept(request, then)),
                   response -> done.accept(Answer.of(response)))
-              .start(agreement.get().keys(), drainedAt);
+              .start(agreement.get().keys(), agreement.get().writes(Format.V7), drainedAt);
     }
   }
 

@@ -118,6 +118,24 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
+  void aSagaThatHasLostItsVerdictTakesNoEventThatItsFallbackHas() throws IOException {
+    begin("psp");
+    send(Request.start("bill", "b", Json.write(1), 0));
+    Delivery paid =
+        Delivery.signal(BILL, "b", "paid", new Receipt(Instant.EPOCH, null)).orElse(add("t1", 5));
+    core =
+        r -> r instanceof Request.Signal ? Response.problem(ResultCode.CONFLICT, "late") : send(r);
+    assertThat(post("psp", paid)).isEqualTo(200);
+    core = this::send;
+
+    assertThat(post("psp", paid)).isEqualTo(200);
+
+    assertThat(cents("t1")).isEqualTo(5);
+    assertThat(Json.tree(send(Request.inspect("bill", "b")).body()).path("status").asString())
+        .isEqualTo("running");
+  }
+
+  @Test
   void aRenamedHandlerOrRouteAppliesNoRepeat() throws IOException {
     begin("psp");
     assertThat(post("psp", add("t1", 5))).isEqualTo(200);
@@ -326,9 +344,42 @@ class WebhookRepeatsTest extends ApiFixture {
     assertThat(send(Request.inspect("bill", "b")).status()).isEqualTo(410);
     assertThat(post("psp", named)).isEqualTo(200);
     assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt))).isEqualTo(409);
-    Delivery credit = Delivery.call(new Till.Add(5), "t1", "e2", created);
-    assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt).orElse(credit)))
-        .isEqualTo(409);
+    Delivery repeat = Delivery.call(new Till.Add(5), "t1", "e1", created);
+    assertThat(post("psp", named.orElse(repeat))).isIn(200, 409);
+    assertThat(cents("t1")).isZero();
+  }
+
+  @Test
+  void aPaymentThatComesAfterItsSagaHasExpiredGoesToItsFallbackOnce() throws IOException {
+    begin("psp");
+    Receipt receipt = new Receipt(Instant.EPOCH, null);
+    send(Request.start("bill", "b", Json.write(1), 0));
+    cluster.time().skip(10 * DAY);
+    cluster.time().runFor(60_000);
+    cluster.time().skip(3 * DAY);
+    cluster.time().runFor(60_000);
+    assertThat(send(Request.inspect("bill", "b")).status()).isEqualTo(410);
+
+    Delivery credit = Delivery.call(new Till.Add(5), "t1", "e1", created);
+    Delivery late = Delivery.signal(BILL, "b", "paid", receipt).orElse(credit);
+    assertThat(post("psp", late)).isEqualTo(200);
+    assertThat(post("psp", late)).isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(5);
+    Delivery unwanted = Delivery.signal(BILL, "b", "paid", receipt, "e2", created);
+    assertThat(post("psp", unwanted.orElse(Delivery.ignore()))).isEqualTo(200);
+  }
+
+  @Test
+  void butNotIfTheSagaMayHaveHadItOutsideTheLedger() throws IOException {
+    begin("psp");
+    Delivery unnamed = Delivery.signal(BILL, "b", "paid", new Receipt(Instant.EPOCH, null));
+    send(Request.start("bill", "b", Json.write(1), 0));
+    assertThat(post("psp", unnamed)).isEqualTo(200);
+    cluster.time().skip(3 * DAY);
+    cluster.time().runFor(60_000);
+
+    Delivery credit = Delivery.call(new Till.Add(5), "t1", "e1", created);
+    assertThat(post("psp", unnamed.orElse(credit))).isEqualTo(409);
     assertThat(cents("t1")).isZero();
   }
 

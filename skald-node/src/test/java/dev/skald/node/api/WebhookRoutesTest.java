@@ -122,6 +122,7 @@ class WebhookRoutesTest extends ApiFixture {
                   Response.ok(
                       Json.writeRequest(
                           List.of(new OfferSequence(open.route(), 0, open.itinerary()))));
+              case Request.CheckOffer unused -> Response.problem(ResultCode.REFUSED, "untaken");
               case Request.SettleOffer settle ->
                   settle.taken() ? ok("") : Response.problem(ResultCode.OUT_OF_ORDER, "withdrawn");
               default -> receivers.apply(request);
