@@ -30,6 +30,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps that only read. Their service declares no key lifetime. */
@@ -86,6 +87,29 @@ class ReadsTest {
           throw answer.retryLater();
         }
         return answer.json(Integer.class);
+      }
+    }
+  }
+
+  record Bank(Function<Attempt, CompletionStage<Integer>> poll) {
+    record Transfer() implements ExternalStep<Bank, Integer> {
+      @Override
+      public CompletionStage<Integer> run(Bank bank, Attempt attempt) {
+        return attempt
+            .harmless(attempt.blocking(() -> 1))
+            .thenCompose(submitted -> attempt.then(new AwaitSettled()));
+      }
+
+      @Override
+      public CompletionStage<?> undo(Bank bank, Integer settled, Attempt attempt) {
+        return run(bank, attempt);
+      }
+    }
+
+    record AwaitSettled() implements ExternalRead<Bank, Integer> {
+      @Override
+      public CompletionStage<Integer> run(Bank bank, Attempt attempt) {
+        return bank.poll.apply(attempt);
       }
     }
   }
@@ -170,6 +194,59 @@ class ReadsTest {
     assertThat(sim.state(Seats.class, "a").held).isZero();
     sim.settle();
     assertThat(sim.stalled()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true, COMPLETED", "5, true, COMPLETED", "5, false, COMPENSATED"})
+  void aReadThatWasHandedOverToOutlastsItsServicesKeys(
+      int lifetime, boolean settles, SagaRun.Status end) {
+    Saga<Boolean, Integer> payout =
+        Saga.of(
+            "payout",
+            Boolean.class,
+            plan ->
+                plan.deadline(Duration.ofDays(1)).step("pay", (in, done) -> new Bank.Transfer()));
+    Bank bank =
+        new Bank(
+            attempt ->
+                down || settles
+                    ? failWhileDown(attempt)
+                    : CompletableFuture.failedStage(new Refusal("it was sent back")));
+    Service<Bank> service =
+        Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofSeconds(lifetime));
+    Sim sim = Sim.of(App.named("shop").saga(payout).service(service));
+    SagaRun<Integer> run = sim.start(payout, "p", true);
+    sim.advance(Duration.ofMinutes(1));
+
+    down = false;
+    sim.advance(Duration.ofMinutes(5));
+
+    assertThat(run.status()).isEqualTo(end);
+    assertThat(sim.stalled()).isEmpty();
+  }
+
+  @Test
+  void soDoesAReadThatIsRefusedAfterThePointOfNoReturn() {
+    Saga<Boolean, Integer> late =
+        Saga.of(
+            "late",
+            Boolean.class,
+            plan -> plan.pointOfNoReturn().step("score", (in, done) -> new Fraud.Score()));
+    Sim sim =
+        Sim.of(
+            app(
+                late,
+                attempt ->
+                    down
+                        ? CompletableFuture.failedStage(new Refusal("not yet known"))
+                        : CompletableFuture.completedStage(7)));
+    SagaRun<Integer> run = sim.start(late, "l", true);
+    sim.advance(Duration.ofSeconds(10));
+
+    down = false;
+    sim.advance(Duration.ofMinutes(5));
+
+    assertThat(run.status()).isEqualTo(SagaRun.Status.COMPLETED);
   }
 
   @Test

@@ -47,6 +47,9 @@ final class AttemptHandle implements Attempt {
   /** Whether all that it asks for is a look-up. */
   private final boolean onlyReads;
 
+  /** A call that was made as a read has no undo, so no effect may follow. */
+  private final boolean mayHandOver;
+
   private final AtomicLong stages = new AtomicLong();
 
   /** Its trail has the effect from the moment that this attempt asks for it. */
@@ -85,7 +88,8 @@ final class AttemptHandle implements Attempt {
     effect = new Effect(flight.earlierInDoubt());
     number = call.stats().attempts();
     trace = call.trace();
-    onlyReads = call.onlyReads();
+    onlyReads = flight.onlyReads;
+    mayHandOver = !call.onlyReads();
   }
 
   /** Lets the action begin, now that the call's mark is durable. */
@@ -352,7 +356,7 @@ final class AttemptHandle implements Attempt {
     requireOpen();
     CallProgress progress = repeats.progress();
     boolean asked = effect.state() != EffectState.NONE;
-    if (onlyReads) {
+    if (!mayHandOver) {
       throw object(
           failure("An ExternalRead can't hand over. Make all its look-ups in one attempt"));
     } else if (!asked && progress.hasEffect()) {

@@ -65,7 +65,7 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   }
 
   private boolean isLookUp(Http.Request built) {
-    return call().onlyReads() || Outgoing.changesNothing(built);
+    return onlyReads || Outgoing.changesNothing(built);
   }
 
   private Http.Request save(Http.Request built) throws Failure {

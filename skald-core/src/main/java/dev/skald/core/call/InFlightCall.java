@@ -96,6 +96,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
   /** Whether another attempt at its service has hung, as this one's code may do too. */
   boolean mayHang;
 
+  /** Whether its action is a read, as the call's first or as a successor. */
+  final boolean onlyReads;
+
   private @Nullable Throwable error;
 
   /** {@code code} is for the chosen call, with its mark. */
@@ -106,6 +109,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     loop = home.context.loop;
     throttle = choice.throttle();
     calls = throttle.calls;
+    onlyReads = calls.runsRead(call);
     slot = choice.slot();
     window = choice.window();
     weight = choice.call().weight();
@@ -421,14 +425,14 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
       note(repeats().with(progress()).turnedAway(requestsInDoubt()));
     }
     if (cause instanceof Refusal refusal) {
-      String doubt = call.onlyReads() ? null : doubtOf(refusal);
+      String doubt = doubtOf(refusal);
       return new Ending.Refused(
           Failure.shorten(refusal.getMessage()), refusal.isKeyChecked(), doubt);
     }
-    boolean harmless = call.onlyReads() || sentNothing();
+    boolean harmless = onlyReads || sentNothing();
     Ending.Failed failed =
         Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt() && harmless);
-    return earlierInDoubt() && !call.onlyReads() && Ending.saysNotSent(cause)
+    return earlierInDoubt() && !onlyReads && Ending.saysNotSent(cause)
         ? failed.afterDoubt()
         : failed;
   }
@@ -438,7 +442,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     if (progress().earlierMayStand()) {
       return "an action before the hand-over may have been applied. " + Successor.FINISH_OR_UNDO;
     }
-    return against(refusal);
+    return onlyReads ? null : against(refusal);
   }
 
   long timeout() {

@@ -67,9 +67,10 @@ final class KeyAges {
 
   /** Whether the service might take a repeat of this call for a new one. */
   boolean mayBeForgotten(ServiceQueue service, Call call) {
-    return mayHaveAnotherKey(call)
-        || (call.stats().inDoubt() && Math.max(0, most(call)) >= service.oldestKeyMillis)
-        || hasOldRefusal(service, call);
+    boolean old =
+        (call.stats().inDoubt() && Math.max(0, most(call)) >= service.oldestKeyMillis)
+            || hasOldRefusal(service, call);
+    return mayHaveAnotherKey(call) || (old && !service.runsRead(call));
   }
 
   /** An operator may be doing it by hand, and counts on its key to keep it refused. */
@@ -87,7 +88,7 @@ final class KeyAges {
 
   /** For how long from now an attempt at this call, as it was before that, may still leave. */
   long millisLeft(ServiceQueue service, Call call) {
-    if (service.oldestKeyMillis == 0) {
+    if (service.oldestKeyMillis == 0 || service.runsRead(call)) {
       return ONLY_ATTEMPT_MILLIS;
     }
     // Half of the margin is for the commit and the connection, and half for the way there.

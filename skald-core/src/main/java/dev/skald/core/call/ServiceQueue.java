@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Retry;
+import dev.skald.core.call.outgoing.CallProgress;
+import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.Context;
 import dev.skald.core.pace.Pacer;
@@ -296,9 +298,23 @@ final class ServiceQueue implements Row {
   /** A cluster that was lost may have made it, whatever was stored. */
   Call get(Slot slot) {
     Call call = slot.call;
-    return call.onlyReads()
+    return runsRead(call)
         ? call.unmarked()
         : call.doubtedSince(context.restores.doubtedSince(call.epoch()));
+  }
+
+  /**
+   * Whether the call's present action only reads, and so is never in doubt and has no key to age. A
+   * successor that has asked for an effect is no read, whatever a later build calls it.
+   */
+  boolean runsRead(Call call) {
+    CallProgress progress = call.stats().progress();
+    Successor successor = progress.successor();
+    if (successor == null || model == null) {
+      return call.onlyReads();
+    }
+    ActionModel action = model.action(successor.action());
+    return action != null && action.onlyReads() && !progress.hasEffect();
   }
 
   KeyPolicy keys() {
