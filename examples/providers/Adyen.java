@@ -1,6 +1,6 @@
-import dev.skald.api.Action;
 import dev.skald.api.Attempt;
 import dev.skald.api.Event;
+import dev.skald.api.ExternalRead;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.KeyPolicy;
@@ -159,7 +159,7 @@ public record Adyen(String api, String apiKey, String merchant, String skald, St
     };
   }
 
-  public record AwaitPayment(String reference) implements Action<Adyen, String> {
+  public record AwaitPayment(String reference) implements ExternalRead<Adyen, String> {
     public CompletionStage<String> run(Adyen adyen, Attempt attempt) {
       return adyen
           .notices(attempt, "authorisation/" + reference)
@@ -174,7 +174,7 @@ public record Adyen(String api, String apiKey, String merchant, String skald, St
     }
   }
 
-  public record AwaitReversal(String reference) implements Action<Adyen, String> {
+  public record AwaitReversal(String reference) implements ExternalRead<Adyen, String> {
     public CompletionStage<String> run(Adyen adyen, Attempt attempt) {
       return adyen
           .notices(attempt, "reversal/" + reference)

@@ -1,4 +1,5 @@
 import dev.skald.api.Attempt;
+import dev.skald.api.ExternalRead;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
@@ -36,8 +37,8 @@ public record Stripe(URI api, String secretKey) {
   }
 
   public record Charge(String order, String customer, String card, long cents)
-      implements HttpAction<Stripe, String>, ExternalStep<Stripe, String> {
-    public Http.Request request(Stripe stripe, Attempt attempt) {
+      implements ExternalStep<Stripe, String> {
+    Http.Request request(Stripe stripe) {
       return stripe.post(
           "/v1/payment_intents",
           Map.of(
@@ -59,13 +60,17 @@ public record Stripe(URI api, String secretKey) {
               order));
     }
 
-    public String read(Http.Response answer) throws Refusal {
-      Answer payment = answerOf(answer);
-      return switch (payment.status()) {
-        case "requires_payment_method", "requires_action", "canceled" ->
-            throw Refusal.keyChecked("the card was declined");
-        default -> idIfSucceeded(payment);
-      };
+    public CompletionStage<String> run(Stripe stripe, Attempt attempt) {
+      // As a stage, a request that can't connect leaves nothing in doubt.
+      // It is harmless to a refusal only because AwaitPayment refuses a payment that took nothing.
+      CompletionStage<Http.Request> charge = CompletableFuture.completedStage(request(stripe));
+      return attempt
+          .harmless(attempt.http(charge, answer -> unlessDeclined(answerOf(answer))))
+          .thenCompose(
+              payment ->
+                  payment.status().equals("succeeded")
+                      ? CompletableFuture.completedStage(payment.id())
+                      : attempt.then(new AwaitPayment(payment.id())));
     }
 
     public CompletionStage<?> undo(Stripe stripe, String payment, Attempt attempt) {
@@ -79,10 +84,22 @@ public record Stripe(URI api, String secretKey) {
     }
   }
 
-  /**
-   * A repeat gets the first answer again, so only a look-up shows how a pending refund has ended.
-   */
-  public record AwaitRefund(String refund) implements HttpAction<Stripe, String> {
+  /** A repeat gets the first answer again, so only a look-up shows how processing has ended. */
+  public record AwaitPayment(String payment)
+      implements HttpAction<Stripe, String>, ExternalRead<Stripe, String> {
+    public Http.Request request(Stripe stripe, Attempt attempt) {
+      return stripe.signed(Http.get(stripe.api().resolve("/v1/payment_intents/" + payment)));
+    }
+
+    public String read(Http.Response answer) throws Refusal {
+      if (answer.status() != 200) throw answer.retryLater();
+      return idIfSucceeded(unlessDeclined(answer.json(Answer.class)));
+    }
+  }
+
+  /** The same for a pending refund. One that has failed stays listed, for an operator. */
+  public record AwaitRefund(String refund)
+      implements HttpAction<Stripe, String>, ExternalRead<Stripe, String> {
     public Http.Request request(Stripe stripe, Attempt attempt) {
       return stripe.signed(Http.get(stripe.api().resolve("/v1/refunds/" + refund)));
     }
@@ -100,6 +117,14 @@ public record Stripe(URI api, String secretKey) {
       case 400, 403, 404 ->
           throw new Refusal("Stripe rejected the request with " + answer.status());
       default -> throw answer.retryLater();
+    };
+  }
+
+  static Answer unlessDeclined(Answer payment) throws Refusal {
+    return switch (payment.status()) {
+      case "requires_payment_method", "requires_action", "canceled" ->
+          throw Refusal.keyChecked("the card was declined");
+      default -> payment;
     };
   }
 

@@ -120,7 +120,9 @@ final class MockProviders implements AutoCloseable {
                   ? paypal(path, headers, body)
                   : path.startsWith("/v1/refunds/")
                       ? stripeRefund(path)
-                      : stripe(path, headers, body);
+                      : path.startsWith("/v1/payment_intents/")
+                          ? stripePayment(path)
+                          : stripe(path, headers, body);
       if (!answer.equals(LOST)) {
         byte[] json = Json.write(answer.body);
         exchange.sendResponseHeaders(answer.status, json.length);
@@ -202,9 +204,22 @@ final class MockProviders implements AutoCloseable {
             return () -> stripeError(402, "card_declined");
           } else if (id.contains("BROKEN")) {
             return () -> stripeError(500, "api_error");
+          } else if (id.contains("PROCESSING")) {
+            return () -> new Answer(200, Map.of("id", id, "status", "processing"));
           }
           return moved("+" + id, stripeObject(id, "payment_intent"));
         });
+  }
+
+  /** A payment that is processing ends at the second look. */
+  private Answer stripePayment(String path) {
+    String id = path.substring("/v1/payment_intents/".length());
+    if (lookedUp.add(path)) {
+      return new Answer(200, Map.of("id", id, "status", "processing"));
+    }
+    return id.contains("UNPAID")
+        ? new Answer(200, Map.of("id", id, "status", "requires_payment_method"))
+        : moved("+" + id, stripeObject(id, "payment_intent")).get();
   }
 
   /** A pending refund succeeds at the second look. */

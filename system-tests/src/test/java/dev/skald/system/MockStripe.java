@@ -69,7 +69,10 @@ final class MockStripe {
       repeat = answers.containsKey(key);
       answer =
           exchange.getRequestMethod().equals("GET")
-              ? made("refund", path.substring(path.lastIndexOf('/') + 1), "succeeded")
+              ? made(
+                  path.contains("refunds") ? "refund" : "payment_intent",
+                  path.substring(path.lastIndexOf('/') + 1),
+                  "succeeded")
               : answers.computeIfAbsent(key, unused -> apply(form));
     }
     if (!repeat && form.getOrDefault("payment_method", "").equals("dies")) {
@@ -94,7 +97,8 @@ final class MockStripe {
       case "unknown" -> new Answer(400, "{'error':{'type':'invalid_request_error'}}");
       default -> {
         ledger.add("charge " + customer);
-        yield made("payment_intent", "pi_" + customer, "succeeded");
+        boolean slow = "slow".equals(form.get("payment_method"));
+        yield made("payment_intent", "pi_" + customer, slow ? "processing" : "succeeded");
       }
     };
   }

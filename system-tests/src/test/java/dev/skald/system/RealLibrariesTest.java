@@ -81,6 +81,22 @@ class RealLibrariesTest {
         .containsExactlyInAnyOrder("ann", "gus");
   }
 
+  @Test
+  void anOrderBelongsToTheOneSaleThatPaidForIt() throws Exception {
+    assertThat(cluster.runSaga("order/1", "{'id':'o','paid':false}")).isEqualTo("compensated");
+    assertThat(cluster.runSaga("order/2", "{'id':'o','paid':true}")).isEqualTo("completed");
+    assertThat(cluster.runSaga("order/3", "{'id':'o','paid':false}")).isEqualTo("compensated");
+    assertThat(cluster.runSaga("order/4", "{'id':'o','paid':true}")).isEqualTo("compensated");
+
+    assertThat(database.execute("select id from orders where not cancelled")).containsExactly("o");
+  }
+
+  @Test
+  void aPaymentThatIsProcessingIsLookedUp() throws Exception {
+    assertThat(sell("ann", "slow")).isEqualTo("completed");
+    assertThat(stripe.ledger()).containsExactly("charge ann");
+  }
+
   /**
    * The JDK would send the first request again by itself, and report only the refused connection.
    */

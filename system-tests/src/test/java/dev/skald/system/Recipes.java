@@ -73,6 +73,9 @@ public final class Recipes {
     sell("paypal", "ERROR", "compensated");
     sell("paypal", "GONE", "compensated");
     sell("stripe", "PENDINGUNDONE", "compensated", "+", "-");
+    sell("stripe", "PROCESSING", "completed", "+");
+    sell("stripe", "PROCESSINGUNPAID", "compensated");
+    aCaptureThatFailsIsKeptUntilItIsSettled();
     providers.nextLoginFails.set(true);
     sell("paypal", "DECLINEDAFTERLOGIN", "compensated");
     endPendingPayment("PENDINGPAID", true);
@@ -180,6 +183,18 @@ public final class Recipes {
     assertThat(failedRefunds()).containsExactly("pi_1");
     ask("POST", "objects/failed-refund/re_1/settle", "{}", 0);
     assertThat(failedRefunds()).isEmpty();
+  }
+
+  private void aCaptureThatFailsIsKeptUntilItIsSettled() throws Exception {
+    String object = "objects/failed-capture/psp_PLAIN";
+    notify("CAPTURE", "psp_PLAIN", true);
+    assertThat(read("/v1/" + object).at("/state/payment").asString("")).isEmpty();
+    for (String event : List.of("CAPTURE_FAILED", "CAPTURE", "EXPIRE")) {
+      notify(event, "psp_PLAIN", !event.equals("CAPTURE"));
+      assertThat(read("/v1/" + object).at("/state/payment").asString()).isEqualTo("psp_PLAIN");
+      ask("POST", object + "/settle", "{}", 0);
+      assertThat(read("/v1/" + object).at("/state/payment").asString("")).isEmpty();
+    }
   }
 
   private List<String> failedRefunds() {
