@@ -66,6 +66,8 @@ final class Batch {
   private static final String NEVER_HANDLED = UUID.randomUUID().toString();
 
   private static final int REQUIRED_FIELDS = 3;
+  private static final int FIRST_KEY_FIELD = 3;
+  private static final int LAST_KEY_FIELD = 4;
   private static final int BODY_FIELD = 7;
   private static final int REFUSE_FIELD = 8;
 
@@ -259,9 +261,29 @@ final class Batch {
         throw wrong(400, "lacks \"" + FIELDS.get(field) + '"');
       }
     }
+    for (int field = FIRST_KEY_FIELD; field <= LAST_KEY_FIELD; field++) {
+      if (!fitsHeader(text[field])) {
+        throw wrong(
+            400,
+            "has a control character in \""
+                + FIELDS.get(field)
+                + "\", or white space at an end of it");
+      }
+    }
     String own = text[5].isEmpty() ? trace : TraceContext.of(text[5], text[6]).text();
     return new Request.Invoke(
         new Address(text[0], text[1]), text[2], body, text[3], text[4], own, caller, refuseInvalid);
+  }
+
+  /** A call may be repeated with its key in a header, which must then be the same key. */
+  private static boolean fitsHeader(String key) {
+    for (int i = 0; i < key.length(); i++) {
+      char c = key.charAt(i);
+      if ((c <= ' ' || c == 0x7f) && (i == 0 || i == key.length() - 1 || (c != ' ' && c != '\t'))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Bytes that are not JSON, or not UTF-8, should be refused as such. */

@@ -19,6 +19,17 @@ class BatchTest {
 
   /** A repeat is known by its bytes. */
   @Test
+  void aKeyThatAHeaderWouldChangeOrCannotHoldIsRefused() throws Rejection {
+    String batch = "[{\"type\":\"t\",\"key\":\"k\",\"handler\":\"h\",\"%s\":\"%s\"}]";
+    for (String field : List.of("idempotencyKey", "after")) {
+      for (String key : List.of(" a", "a ", "a\\t", "a\\nb", "a\\u0000b", " ")) {
+        assertThat(refusalOf(batch.formatted(field, key).getBytes(UTF_8))).contains(field);
+      }
+      assertThat(read(batch.formatted(field, "a \u00e9%20").getBytes(UTF_8))).hasSize(1);
+    }
+  }
+
+  @Test
   void everyBodyKeepsItsBytes() throws Rejection {
     Random random = new Random(1);
     for (int round = 0; round < 200; round++) {
