@@ -1,6 +1,7 @@
 package dev.skald.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
@@ -10,7 +11,13 @@ import dev.skald.api.NotSent;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import java.io.IOException;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
@@ -18,10 +25,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An action declares that a failure of its own library has sent nothing. */
 class NotSentTest {
@@ -195,5 +204,48 @@ class NotSentTest {
     down = false;
     assertThat(sale.await()).isEqualTo(SagaRun.Status.COMPENSATED);
     assertThat(refunds).contains("ch_1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT", "DELETE", "POST"})
+  void itIsNotBelievedOfARequestThatTheJdkHadSentBefore(String method) throws Exception {
+    IOException refused = sendToAServerThatDies(method);
+    Sim sim =
+        shop(
+            attempt ->
+                attempt.blocking(
+                    () -> {
+                      if (down) {
+                        throw new NotSent(refused);
+                      }
+                      return "ch_1";
+                    }));
+    SagaRun<String> sale = sim.start(SALE, "s", true);
+    sim.advance(Duration.ofSeconds(11));
+
+    down = false;
+
+    assertThat(sale.await()).isEqualTo(SagaRun.Status.COMPENSATED);
+    assertThat(refunds).containsExactly("ch_1");
+  }
+
+  /** The server reads the request, and stops. The JDK reports only its second connection. */
+  private static IOException sendToAServerThatDies(String method) throws Exception {
+    ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    FutureTask<Integer> dies =
+        new FutureTask<>(
+            () -> {
+              try (Socket connection = server.accept()) {
+                server.close();
+                return connection.getInputStream().read(new byte[4096]);
+              }
+            });
+    Thread.ofPlatform().start(dies);
+    URI uri = URI.create("http://127.0.0.1:" + server.getLocalPort());
+    HttpURLConnection request = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    request.setRequestMethod(method);
+    IOException refused = catchThrowableOfType(ConnectException.class, request::getInputStream);
+    assertThat(dies.get()).isPositive();
+    return refused;
   }
 }

@@ -110,7 +110,7 @@ final class AttemptHandle implements Attempt {
 
   /** The action's stage has failed. */
   synchronized void failed(@Nullable Throwable cause) {
-    saidNotSent = !closed && cause instanceof NotSent;
+    saidNotSent = !closed && cause instanceof NotSent said && said.isBelieved();
   }
 
   /** The attempt has ended, so nothing more of it may begin. */

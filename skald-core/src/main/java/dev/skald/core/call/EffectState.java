@@ -81,7 +81,9 @@ enum EffectState {
     if (thrown instanceof Refusal refusal) {
       return refusal.isKeyChecked() ? KEY_REFUSED : REFUSED;
     }
-    return thrown == null ? APPLIED : thrown instanceof NotSent ? UNSENT : UNKNOWN;
+    return thrown == null
+        ? APPLIED
+        : thrown instanceof NotSent said && said.isBelieved() ? UNSENT : UNKNOWN;
   }
 
   static boolean turnsAway(int status) {

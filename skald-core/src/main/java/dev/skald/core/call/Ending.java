@@ -105,7 +105,8 @@ sealed interface Ending {
   }
 
   static boolean saysNotSent(@Nullable Throwable cause) {
-    return cause instanceof NotSentException || cause instanceof NotSent;
+    return cause instanceof NotSentException
+        || (cause instanceof NotSent said && said.isBelieved());
   }
 
   static @Nullable Throwable unwrap(@Nullable Throwable thrown) {
