@@ -101,21 +101,38 @@ public record Kiosk(Post post) {
     }
   }
 
+  /** Polls a payment, which is pending at first. */
+  public record AwaitSettled(String reference) implements ExternalRead<Kiosk, String> {
+    @Override
+    public CompletionStage<String> run(Kiosk kiosk, Attempt attempt) {
+      boolean pending = attempt.number() < 2;
+      return attempt.blocking(
+          () -> {
+            if (pending) {
+              throw new RetryLater(reference + " is pending", Duration.ZERO);
+            }
+            return reference;
+          });
+    }
+  }
+
   public record Pay(String reference, List<Mishap> mishaps) implements ExternalStep<Kiosk, String> {
     @Override
     public CompletionStage<String> run(Kiosk kiosk, Attempt attempt) {
       Mishap mishap = attempt.number() <= mishaps.size() ? mishaps.get(attempt.number() - 1) : null;
-      return attempt.blockingUnderKey(
-          key -> {
-            if (mishap == Mishap.NOT_SENT) {
-              throw new NotSent("connection refused");
-            }
-            kiosk.post.take(reference, key);
-            if (mishap == Mishap.ANSWER_LOST) {
-              throw new IOException("connection reset");
-            }
-            return reference;
-          });
+      CompletionStage<String> paid =
+          attempt.blockingUnderKey(
+              key -> {
+                if (mishap == Mishap.NOT_SENT) {
+                  throw new NotSent("connection refused");
+                }
+                kiosk.post.take(reference, key);
+                if (mishap == Mishap.ANSWER_LOST) {
+                  throw new IOException("connection reset");
+                }
+                return reference;
+              });
+      return mishaps.isEmpty() ? paid : paid.thenCompose(id -> attempt.then(new AwaitSettled(id)));
     }
 
     @Override
