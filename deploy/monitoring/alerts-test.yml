@@ -79,12 +79,14 @@ tests:
           - {labels: '{alertname="SkaldBackupOld",job="stopped"}', value: 1}
           - {labels: '{alertname="SkaldBackupOld",job="never"}', value: 1}
 
-  - name: an archive that one node holds back fires, but not one that keeps up or is off
+  - name: an archive that stands still or is unknown fires, but not one that a node knows to keep up, or that is off
     interval: 15s
     input_series:
       - {series: 'up{job="skald",instance="n1"}', values: 1x40}
       - {series: 'skald_archive_restorable_seconds{job="level"}', values: 0+15x40}
-      - {series: 'skald_archive_restorable_seconds{job="behind",instance="n1"}', values: 0+15x40}
+      - {series: 'skald_archive_restorable_seconds{job="behind",instance="n1"}', values: 0x40}
+      - {series: 'skald_archive_restorable_seconds{job="level",instance="starting"}', values: 0x40}
+      - {series: 'skald_archive_on{job="level",instance="starting"}', values: 1x40}
       - {series: 'skald_archive_restorable_seconds{job="behind",instance="n2"}', values: 0+15x8 120x31}
       - {series: 'skald_archive_restorable_seconds{job="off"}', values: 0x40}
       - {series: 'skald_archive_on{job="level"}', values: 1x40}

@@ -104,7 +104,7 @@ groups:
           summary: The last whole backup is over twice as old as the schedule allows, or there is none.
           runbook: the-last-backup-is-old
       - alert: SkaldArchiveBehind
-        expr: time() - min by (job) (skald_archive_restorable_seconds and skald_archive_on == 1) > 60
+        expr: time() - max by (job) (skald_archive_restorable_seconds and skald_archive_on == 1) > 60
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -3,9 +3,8 @@ package dev.skald.simulation;
 import dev.skald.core.archive.Chains;
 import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.archive.Segmenter;
-import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.backup.Cuts;
-import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.backup.Restorable;
 import dev.skald.core.log.LogLimits;
 import dev.skald.core.port.DamagedException;
 import dev.skald.core.port.Store;
@@ -30,7 +29,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Keeps a continuous archive amid faults, and takes a backup whenever that needs a base. It then
@@ -53,6 +51,8 @@ final class ArchiveDrill {
   private final RandomGenerator random;
   private final SimArchive archive;
   private final NavigableMap<Long, Snapshot> bases = new TreeMap<>();
+
+  private Restorable restorable = new Restorable();
 
   /** For each shard, by cut. */
   private final Map<Integer, NavigableMap<Long, Map<String, Long>>> states = new HashMap<>();
@@ -113,30 +113,26 @@ final class ArchiveDrill {
     }
   }
 
-  private Stream<ArchiveQueue> queues() {
-    return cluster.nodes().stream().filter(Node::up).map(node -> node.host().archive());
-  }
-
   private long lastBase() {
     return bases.isEmpty() ? 0 : bases.lastKey();
   }
 
-  /** The least of the nodes' figures for the latest second that can be restored. */
+  /** The latest time that the nodes say can be restored. */
   long claimed() {
-    long base = lastBase();
-    return cluster.nodes().stream()
-        .filter(node -> node.up() && !node.removed())
-        .flatMapToLong(
-            node -> {
-              List<ShardSpec> own = node.host().clusterMap().topology().shardsOn(node.index());
-              return node.host().archive().restorable(own, base).stream();
-            })
-        .min()
-        .orElse(base);
+    cluster.nodes().stream()
+        .filter(node -> node.up() && archive.shipsHere(node))
+        .forEach(node -> restorable.take(node.host().archive().reaches()));
+    return restorable.advance(lastBase());
+  }
+
+  /** Has the directory's leader forget all reports, as one does that has just started. */
+  void forgetReports() {
+    restorable = new Restorable();
   }
 
   private void backUpIfNeeded() {
-    if (queues().anyMatch(queue -> queue.needsBaseAfter().orElse(-1) >= lastBase())) {
+    var unused = claimed();
+    if (restorable.needsBaseAfter() >= lastBase()) {
       try {
         add(new Snapshot.Taker(cluster).take());
       } catch (IOException spoiled) {

@@ -243,6 +243,44 @@ class ArchiveTest {
   }
 
   @Test
+  void aChainThatHasGoneElsewhereClaimsNoMoreUntilANewBase() {
+    play(
+        (stage, shop) -> {
+          for (boolean away : List.of(true, false)) {
+            for (Node node : stage.cluster.nodes()) {
+              shop.drill.archive().divert(node, away);
+              node.crash();
+              node.start();
+              stage.time.runFor(4000);
+              assertThat(shop.drill.claimed()).isLessThanOrEqualTo(shop.chains().latest());
+            }
+          }
+
+          shop.drill.finish();
+          assertThat(shop.drill.claimed()).isGreaterThan(shop.chains().latest());
+        });
+  }
+
+  @Test
+  void aShardThatHasLostEveryReplicaHoldsTheClaimBack() {
+    Stage.play(
+        new Layout(6, 1, 2, Settings.DEFAULT).with(ArchiveDrill.AMPLE_LOG),
+        stage -> {
+          Shop shop = new Shop(stage);
+          long before = shop.drill.claimed();
+          assertThat(before).isGreaterThan(stage.time.trueMillis() - 3000);
+
+          List<Integer> trio = stage.cluster.topology().shards().getLast().nodes();
+          trio.forEach(node -> stage.cluster.node(node).losePower());
+          stage.time.runFor(8000);
+
+          assertThat(shop.drill.claimed()).isBetween(before, shop.chains().latest());
+          shop.drill.forgetReports();
+          assertThat(shop.drill.claimed()).isLessThanOrEqualTo(shop.chains().latest());
+        });
+  }
+
+  @Test
   void noChainCrossesALossOfCommits() {
     play(
         (stage, shop) -> {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.skald.node.backup.BackupStore;
+import dev.skald.node.backup.Keeping;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
@@ -112,7 +113,7 @@ final class BackupFolder extends BackupStore {
    * Deletes all but the latest {@code keep} backups, and every file that none of the rest needs.
    */
   void prune(int keep, Consumer<String> warn) throws IOException {
-    Unneeded unneeded = unneeded(keep, Set.of(), warn);
+    Unneeded unneeded = unneeded(Keeping.latest(keep), Set.of(), warn);
     if (!unneeded.backups().isEmpty()) {
       unneeded = supersededBy(lastIntact().orElseThrow(), unneeded, warn);
     }

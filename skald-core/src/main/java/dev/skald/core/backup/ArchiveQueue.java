@@ -3,14 +3,13 @@ package dev.skald.core.backup;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.memory.Budget;
 import dev.skald.core.state.CommittedState;
+import dev.skald.core.state.Placement;
+import dev.skald.core.state.Rows;
+import dev.skald.model.wire.Format;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +24,17 @@ public final class ArchiveQueue {
 
   private record Waiting(Segment segment, Runnable onStored) {}
 
-  private record Outlet(Budget.Account memory, Runnable wake) {}
+  private record Outlet(long destination, Budget.Account memory, Runnable wake) {}
 
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-  private final Map<Integer, Archived> replicas = new HashMap<>();
-  private final Set<Integer> lagging = new HashSet<>();
+  private final Map<Integer, Restorable.Reach> replicas = new HashMap<>();
   private volatile @Nullable Outlet outlet;
   private volatile Watcher watcher = (shard, payload, state) -> {};
   private long bytes;
 
   /** Has the node's leaders cut every second. {@code wake} runs when there is something to ship. */
-  public void open(Budget budget, Runnable wake) {
-    outlet = new Outlet(budget.open(() -> 0), wake);
+  public void open(long destination, Budget budget, Runnable wake) {
+    outlet = new Outlet(destination, budget.open(() -> 0), wake);
   }
 
   public synchronized void close() {
@@ -47,6 +45,12 @@ public final class ArchiveQueue {
 
   public boolean isOpen() {
     return outlet != null;
+  }
+
+  /** What a shard with these rows records as the place that this node ships to. */
+  public long destination(Rows rows) {
+    Outlet open = outlet;
+    return open != null && rows.writes(Format.V7) ? open.destination : 0;
   }
 
   public void watch(Watcher next) {
@@ -104,37 +108,24 @@ public final class ArchiveQueue {
     }
   }
 
-  /** Takes a replica's committed row, which is null if its leader ships nothing. */
-  public synchronized void report(int shard, @Nullable Archived row) {
-    forget(shard);
-    if (row != null) {
-      replicas.put(shard, row);
+  /** Takes a replica's committed rows. They tell nothing if its leader ships elsewhere. */
+  public void report(ShardSpec spec, Rows rows) {
+    Archived row = Archived.in(rows);
+    if (row != null && row.destination() == destination(rows)) {
+      int end = Placement.get(rows, spec).end();
+      Restorable.Reach reach = new Restorable.Reach(spec.id(), end, row.since(), row.mark().cut());
+      synchronized (this) {
+        replicas.put(spec.id(), reach);
+      }
     }
-  }
-
-  /** That replica is behind its leader, whose node speaks for the shard meanwhile. */
-  public synchronized void reportLag(int shard) {
-    replicas.remove(shard);
-    lagging.add(shard);
   }
 
   public synchronized void forget(int shard) {
     replicas.remove(shard);
-    lagging.remove(shard);
   }
 
-  /** Only a backup of a later cut than this can be the base of all the node's shards. */
-  public synchronized OptionalLong needsBaseAfter() {
-    return replicas.values().stream().mapToLong(Archived::since).max();
-  }
-
-  /** The latest cut that all the node's {@code shards} can be restored to, given that base. */
-  public synchronized OptionalLong restorable(List<ShardSpec> shards, long base) {
-    return shards.stream()
-        .filter(shard -> !lagging.contains(shard.id()))
-        .map(shard -> Optional.ofNullable(replicas.get(shard.id())))
-        .mapToLong(row -> row.filter(r -> r.since() < base).map(r -> r.mark().cut()).orElse(0L))
-        .map(cut -> Math.max(base, Cuts.secondOf(cut)))
-        .min();
+  /** What the node's replicas have last reported. */
+  public synchronized List<Restorable.Reach> reaches() {
+    return List.copyOf(replicas.values());
   }
 }

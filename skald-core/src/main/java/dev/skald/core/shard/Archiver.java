@@ -73,7 +73,7 @@ final class Archiver {
     if (!queue.isOpen()) {
       close();
       stored = null;
-    } else if (segmenter == null) {
+    } else if (segmenter == null || stored == null || stored.destination() != destination()) {
       begin();
     }
     if (stored != null && !stored.equals(recorded)) {
@@ -91,12 +91,22 @@ final class Archiver {
     } else if (stored.shard() == context.shard.id()) {
       // Disks that were put back look like a restart, and the bucket then has another way on from
       // this state. So the chain goes on, but nothing is claimed for it until the next base.
-      long since = fromDiskAlone ? Math.max(stored.since(), presentCut()) : stored.since();
-      startFrom(new Archived(stored.shard(), stored.index(), stored.mark(), since));
+      long since = sinceOf(stored, fromDiskAlone);
+      startFrom(new Archived(stored.shard(), stored.index(), stored.mark(), since, destination()));
     } else {
       // It has just split off, and the lower half ships all that came before.
-      startFrom(present(stored.since()));
+      startFrom(present(sinceOf(stored, false)));
     }
+  }
+
+  /** A chain belongs to one destination, so another needs a base of its own. */
+  private long sinceOf(Archived row, boolean inDoubt) {
+    boolean whole = !inDoubt && row.destination() == destination();
+    return whole ? row.since() : Math.max(row.since(), presentCut());
+  }
+
+  private long destination() {
+    return queue.destination(context.rows);
   }
 
   private void startAfresh() {
@@ -112,7 +122,7 @@ final class Archiver {
     Mark mark =
         new Mark(
             context.lastLed.era(), state.batches(), state.time(), context.cuts.latestCommitted());
-    return new Archived(context.shard.id(), state.applied(), mark, since);
+    return new Archived(context.shard.id(), state.applied(), mark, since, destination());
   }
 
   private void startFrom(Archived start) {
@@ -123,11 +133,7 @@ final class Archiver {
             start.shard(),
             start.index(),
             start.mark(),
-            (segment, index) ->
-                ship(
-                    segment,
-                    new Archived(start.shard(), index, segment.link().to(), start.since()),
-                    own));
+            (segment, index) -> ship(segment, start.upTo(index, segment.link().to()), own));
   }
 
   private void ship(Segment segment, Archived after, int start) {

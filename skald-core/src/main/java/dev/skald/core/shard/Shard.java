@@ -1,7 +1,6 @@
 package dev.skald.core.shard;
 
 import dev.skald.core.archive.Segmenter;
-import dev.skald.core.backup.Archived;
 import dev.skald.core.call.AnswersAwaited;
 import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.cluster.ShardSpec;
@@ -64,7 +63,7 @@ final class Shard implements Replica.Owner {
   /** How long a node that is stopping waits for outside calls, within its time to hand over. */
   private static final long LAST_CALLS_MILLIS = 2000;
 
-  private static final long ARCHIVE_REPORT_MILLIS = 500;
+  private static final long ARCHIVE_REPORT_MILLIS = 250;
 
   private final Environment env;
   private final Loop loop;
@@ -635,11 +634,7 @@ final class Shard implements Replica.Owner {
   private void reportToArchive() {
     if (env.archive().isOpen() && spec.isOn(env.node()) && loop.millis() >= reportsAt) {
       reportsAt = loop.millis() + ARCHIVE_REPORT_MILLIS;
-      if ((!replica.caughtUp() || replica.trailing()) && replica.hearsLeader()) {
-        env.archive().reportLag(spec.id());
-      } else {
-        env.archive().report(spec.id(), Archived.in(new Rows(state)));
-      }
+      env.archive().report(spec, new Rows(state, env.clusterMap().agreement()::format));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.skald.node.backup;
 
-import dev.skald.core.archive.Chains;
 import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.archive.Shipment;
 import dev.skald.core.backup.Segment;
@@ -113,9 +112,8 @@ public final class Archive {
     }
   }
 
-  /** Deletes what holds nothing from after that backup. */
-  void deleteUpTo(BackupStore.Contents base) throws IOException {
-    long cut = Chains.cutOf(base.cuts()).orElse(0);
+  /** Deletes what holds nothing from after that cut. */
+  void deleteUpTo(long cut) throws IOException {
     if (cut == 0) {
       return;
     }

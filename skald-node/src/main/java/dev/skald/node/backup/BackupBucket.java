@@ -178,10 +178,10 @@ public final class BackupBucket extends BackupStore {
   }
 
   /**
-   * Lists a backup if all its files are there, and gives its name. Then deletes all but the latest
-   * {@code keep} backups, and the files that the rest don't need.
+   * Lists a backup if all its files are there, and gives its name. Then deletes all but the backups
+   * to {@code keep}, and the files and the archive that those don't need.
    */
-  String complete(Instant time, Contents contents, int keep, Fence fence, Consumer<String> warn)
+  String complete(Instant time, Contents contents, Keeping keep, Fence fence, Consumer<String> warn)
       throws IOException {
     claim(contents.origin().cluster()); // Two clusters may have found the prefix unused at once.
     if (!new HashSet<>(list(FILES)).containsAll(contents.files())) {
@@ -224,22 +224,12 @@ public final class BackupBucket extends BackupStore {
         for (String pruned : superseded.backups()) {
           delete(WHOLE + pruned);
         }
-        pruneArchive(keep);
+        archive().deleteUpTo(superseded.before());
       }
     } catch (IOException | ConfigException e) {
       warnOfPruning(e, warn);
     }
     return name;
-  }
-
-  /** The archive's entries go with the backup that they follow. */
-  private void pruneArchive(int keep) throws IOException {
-    List<String> own = ownNames();
-    Optional<Contents> oldest =
-        own.isEmpty() ? Optional.empty() : readIfIntact(own.get(Math.max(0, own.size() - keep)));
-    if (oldest.isPresent()) {
-      archive().deleteUpTo(oldest.get());
-    }
   }
 
   public Archive archive() {

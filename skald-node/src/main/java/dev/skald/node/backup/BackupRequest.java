@@ -10,8 +10,10 @@ import java.util.stream.Stream;
 enum BackupRequest {
   /** Takes a {@link Run}, for the directory's leader. Its result is a report for the operator. */
   BACKUP_RUN,
-  /** Takes the cut after which the archive needs a backup. Its result is the latest one's cut. */
+  /** From 0.6.0: the cut after which it needs a backup. Its result is the latest one's cut. */
   BACKUP_BASE,
+  /** Takes an {@link ArchiveWatch.Report}. Its result is a time. 0.6.0 answers nothing. */
+  BACKUP_REACH,
   /** Takes a {@link Cut}. Its result is a {@code ShardCut}. */
   BACKUP_DESCRIBE,
   /** Takes a {@link Cut} that the backup no longer needs. */

@@ -3,6 +3,7 @@ package dev.skald.node.backup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.skald.core.archive.Chains;
 import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.Topology;
 import dev.skald.model.json.BadJsonException;
@@ -91,6 +92,11 @@ public abstract class BackupStore implements AutoCloseable {
       return shards.stream().mapToLong(shard -> shard.cut().time()).max().orElse(0);
     }
 
+    /** When it was due, by the shards' clocks. {@link #time} lags that by a heartbeat or more. */
+    long moment() {
+      return Chains.cutOf(cuts()).orElse(time());
+    }
+
     /** The built-in example's is in every release. */
     private boolean hasCode() {
       return origin.mainClass() == null || !origin.classpath().isEmpty();
@@ -157,8 +163,12 @@ public abstract class BackupStore implements AutoCloseable {
   /** Settings of the application whose values are encrypted, together. */
   public record Sealed(List<String> names, String values) {}
 
-  /** The backups that are too old to keep, and the files that none of the others needs. */
-  protected record Unneeded(List<String> backups, List<String> files) {}
+  /**
+   * The backups that are too old to keep, and the files that none of the others needs.
+   *
+   * @param before the cut of the oldest backup that counts as kept, or 0 if it has no archive
+   */
+  protected record Unneeded(List<String> backups, List<String> files, long before) {}
 
   /** The names in a folder, sorted. Empty if there is no such folder. */
   protected abstract List<String> list(String folder) throws IOException;
@@ -372,18 +382,19 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   /**
-   * Chooses all but the latest {@code keep} backups, and the latest with code. A list that is
-   * damaged or {@code uncounted} is not one of those, and keeps whichever files it may name. Throws
-   * if a list can't be read at all.
+   * Chooses all but the backups to {@code keep}, and the latest with code. A list that is damaged
+   * or {@code uncounted} is not one of those, and keeps whichever files it may name. Throws if a
+   * list can't be read at all.
    */
-  protected Unneeded unneeded(int keep, Set<String> uncounted, Consumer<String> warn)
+  protected Unneeded unneeded(Keeping keep, Set<String> uncounted, Consumer<String> warn)
       throws IOException {
     List<String> old = new ArrayList<>();
     Set<String> needed = new HashSet<>();
-    int kept = 0;
+    Keeping.Tally kept = keep.new Tally();
+    long oldestCut = 0;
     boolean hasCode = false;
     for (String name : lists().reversed()) {
-      if (isOwn(name) && kept == keep) {
+      if (isOwn(name) && kept.isFull()) {
         Optional<Contents> spared =
             hasCode || uncounted.contains(name) || !isFile(pathOfList(name))
                 ? Optional.empty()
@@ -402,7 +413,8 @@ public abstract class BackupStore implements AutoCloseable {
         Contents contents = parse(name, json);
         needed.addAll(contents.files());
         if (isOwn(name) && !uncounted.contains(name)) {
-          kept++;
+          kept.add(contents.moment());
+          oldestCut = Chains.cutOf(contents.cuts()).orElse(0);
           hasCode |= contents.hasCode();
         }
       } catch (IOException damaged) {
@@ -412,7 +424,8 @@ public abstract class BackupStore implements AutoCloseable {
     }
     needed.addAll(filesOfListsPutAside());
 
-    return new Unneeded(old, list(FILES).stream().filter(name -> !needed.contains(name)).toList());
+    return new Unneeded(
+        old, list(FILES).stream().filter(name -> !needed.contains(name)).toList(), oldestCut);
   }
 
   /**
@@ -440,7 +453,7 @@ public abstract class BackupStore implements AutoCloseable {
                   .formatted(name, doubt.get(), describe(pathOfList(name))));
         }
       }
-      return new Unneeded(backups, List.copyOf(files));
+      return new Unneeded(backups, List.copyOf(files), unneeded.before());
     }
   }
 

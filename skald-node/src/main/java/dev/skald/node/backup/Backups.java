@@ -2,7 +2,7 @@ package dev.skald.node.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.backup.Restorable;
 import dev.skald.core.host.Host;
 import dev.skald.model.json.BadJsonException;
 import dev.skald.model.json.ClientJson;
@@ -13,13 +13,13 @@ import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
 import dev.skald.node.monitor.Metrics;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,61 +41,33 @@ public final class Backups implements AutoCloseable {
   private final Jobs uploads = new Jobs("skald-upload");
   private final @Nullable Schedule schedule;
   private final @Nullable Shipper shipper;
-
-  /** The cut of the latest backup that the directory's leader has told of. */
-  private final AtomicLong toldBase = new AtomicLong();
-
-  private CompletableFuture<?> askingForBase = completedFuture(true);
+  private final @Nullable ArchiveWatch watch;
 
   public Backups(NodeConfig config, Host host, Peers peers, Metrics metrics) {
     this.config = config;
     this.host = host;
     this.peers = peers;
     BackupSettings settings = config.backup();
-    schedule = settings == null ? null : new Schedule(settings);
+    schedule = settings == null ? null : new Schedule(settings, Attempts.millis());
     metrics.gauge("skald.backup.every.seconds", () -> ofSchedule(own -> own.every().toSeconds()));
     metrics.gauge("skald.backup.last.seconds", () -> ofSchedule(Schedule::lastSeconds));
     metrics.counter("skald.backup.failures", () -> ofSchedule(Schedule::failures));
     boolean archives = settings != null && settings.continuous();
+    Schedule archived = archives ? schedule : null;
     shipper =
-        settings == null || !archives
+        archived == null
             ? null
-            : new Shipper(host, () -> claim(new Schedule(settings).order()));
+            : new Shipper(host, archived.destination(), () -> claim(archived.order()));
+    watch = archived == null ? null : new ArchiveWatch(host, peers, archived);
     metrics.gauge("skald.archive.on", () -> archives ? 1 : 0);
     metrics.gauge("skald.archive.restorable.seconds", () -> restorable().orElse(0) / 1000);
     metrics.counter("skald.archive.shipped.bytes", () -> shipper == null ? 0 : shipper.bytes.get());
     metrics.counter("skald.archive.failures", () -> shipper == null ? 0 : shipper.failures.get());
   }
 
-  /**
-   * The latest time that all this node's shards can be restored to, in epoch milliseconds. That is
-   * the present if it has none, and is empty unless the archive is on.
-   */
+  /** See {@link Restorable#time}. It is empty unless the archive is on. */
   public OptionalLong restorable() {
-    if (shipper == null) {
-      return OptionalLong.empty();
-    }
-    List<ShardSpec> own = host.clusterMap().topology().shardsOn(config.node());
-    return OptionalLong.of(
-        host.archive().restorable(own, base()).orElseGet(System::currentTimeMillis));
-  }
-
-  private long base() {
-    return Math.max(toldBase.get(), ofSchedule(Schedule::base));
-  }
-
-  /** Repeated until the directory's leader has a backup that will do, and says so. */
-  private void askForBase() {
-    long after = host.archive().needsBaseAfter().orElse(-1);
-    if (after >= base() && host.leaderOf(0) >= 0 && askingForBase.isDone()) {
-      askingForBase =
-          peers
-              .query(host.leaderOf(0), BackupRequest.BACKUP_BASE, after)
-              .thenAccept(
-                  answer ->
-                      toldBase.accumulateAndGet(
-                          answer.result() == null ? 0 : answer.result().asLong(), Math::max));
-    }
+    return watch == null ? OptionalLong.empty() : OptionalLong.of(watch.restorable());
   }
 
   private long ofSchedule(ToLongFunction<Schedule> figure) {
@@ -106,19 +78,21 @@ public final class Backups implements AutoCloseable {
   public static void checkSecrets(NodeConfig config) {
     BackupSettings settings = config.backup();
     if (settings != null) {
-      var unused = new Schedule(settings).order();
+      var unused = Schedule.orderOf(settings);
     }
   }
 
   /** Call it every second or so. */
   public void tick() {
-    askForBase();
+    if (watch != null) {
+      watch.report();
+    }
     Schedule own = schedule;
     if (own != null && own.countIfOverdue(System.nanoTime())) {
       LOG.warn("A backup is taking longer than \"every\", so the next is overdue");
     }
     if (own != null
-        && own.shouldLook(System.currentTimeMillis())
+        && own.shouldLook(Attempts.millis())
         && host.leaderOf(0) == config.node()
         && host.leading() > 0) {
       runs.startIfIdle(UUID.randomUUID().toString(), note -> keepTo(own, note));
@@ -135,17 +109,20 @@ public final class Backups implements AutoCloseable {
       BackupOrder order = own.order();
       try (BackupBucket bucket = claim(order)) {
         own.sawLast(bucket.lastIntact());
-        if (own.isDue(System.currentTimeMillis())
+        long now = peers.directory().times().now();
+        long millis = Attempts.millis();
+        if (own.isDue(now, millis)
             || own.lacksBase()
             || (own.lacksCode() && !peers.isUpgrading(peers.builds(), Set.of()))) {
           report = take(order, bucket, note);
+          report.ifPresent(taken -> own.took(millis));
         }
       }
       failed = false;
     } finally {
-      own.ended(System.currentTimeMillis());
+      own.ended(Attempts.millis());
       if (failed) {
-        own.failed(System.currentTimeMillis());
+        own.failed(Attempts.millis());
       }
     }
     return report;
@@ -157,12 +134,14 @@ public final class Backups implements AutoCloseable {
 
   private Optional<String> take(BackupOrder order, BackupBucket bucket, Consumer<String> note)
       throws IOException, InterruptedException {
+    Schedule own = schedule != null && schedule.isFor(order.to().address()) ? schedule : null;
+    Keeping keeping = new Keeping(order.keep(), own == null ? Duration.ZERO : own.every());
     Optional<Coordinator.Completed> completed =
-        new Coordinator(config, host.clusterMap(), peers, order, bucket, note).run();
+        new Coordinator(config, host.clusterMap(), peers, order, keeping, bucket, note).run();
     if (completed.isPresent()) {
       LOG.info("{}", completed.get().report());
-      if (schedule != null && schedule.isFor(order.to().address())) {
-        schedule.sawLast(Optional.of(completed.get().contents()));
+      if (own != null) {
+        own.sawLast(Optional.of(completed.get().contents()));
       }
     }
     return completed.map(Coordinator.Completed::report);
@@ -206,6 +185,10 @@ public final class Backups implements AutoCloseable {
       case BACKUP_BASE -> {
         long after = question.subjectIn(text, Long.class);
         yield completedFuture(Progress.of(ofSchedule(own -> own.needBaseAfter(after))));
+      }
+      case BACKUP_REACH -> {
+        ArchiveWatch.Report report = question.subjectIn(text, ArchiveWatch.Report.class);
+        yield completedFuture(watch == null ? ArchiveWatch.refusal() : watch.take(report));
       }
       case BACKUP_DESCRIBE -> describe(question.subjectIn(text, BackupRequest.Cut.class));
       case BACKUP_RELEASE -> {

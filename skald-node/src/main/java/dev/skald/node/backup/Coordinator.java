@@ -35,6 +35,7 @@ final class Coordinator {
   private final ClusterMap clusterMap;
   private final Peers peers;
   private final BackupOrder order;
+  private final Keeping keeping;
   private final BackupBucket bucket;
   private final Consumer<String> note;
 
@@ -43,12 +44,14 @@ final class Coordinator {
       ClusterMap clusterMap,
       Peers peers,
       BackupOrder order,
+      Keeping keeping,
       BackupBucket bucket,
       Consumer<String> note) {
     this.config = config;
     this.clusterMap = clusterMap;
     this.peers = peers;
     this.order = order;
+    this.keeping = keeping;
     this.bucket = bucket;
     this.note = note;
   }
@@ -79,7 +82,7 @@ final class Coordinator {
     String build = upgrading ? null : Schedule.ownBuild();
     Contents contents = new Contents(builds.format(), origin, shards, founding, build);
     String name =
-        bucket.complete(Instant.now(), contents, order.keep(), () -> requireLatest(number), note);
+        bucket.complete(Instant.now(), contents, keeping, () -> requireLatest(number), note);
     return new Completed(KeptCut.report(name, contents, copied.get()), contents);
   }
 

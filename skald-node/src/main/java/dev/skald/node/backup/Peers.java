@@ -97,7 +97,16 @@ public final class Peers implements Backup.Cluster, AncestryCheck.Cluster {
 
   /** Fails with an IOException if the node is silent. */
   CompletableFuture<Progress> query(int node, BackupRequest question, Object subject) {
-    return askUpTo(MOST_ASKINGS, node, question.text(subject))
+    return query(MOST_ASKINGS, node, question.text(subject));
+  }
+
+  /** The same, for a question that would be stale by the time that it was repeated. */
+  CompletableFuture<Progress> queryOnce(int node, BackupRequest question, Object subject) {
+    return query(1, node, question.text(subject));
+  }
+
+  private CompletableFuture<Progress> query(int times, int node, String text) {
+    return askUpTo(times, node, text)
         .thenCompose(
             answer ->
                 answer.isPresent()

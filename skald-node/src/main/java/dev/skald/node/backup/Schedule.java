@@ -1,6 +1,7 @@
 package dev.skald.node.backup;
 
 import dev.skald.core.archive.Chains;
+import dev.skald.model.json.Json;
 import dev.skald.node.backup.BackupStore.Contents;
 import dev.skald.node.config.BackupSettings;
 import dev.skald.node.config.BucketAddress;
@@ -9,7 +10,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** When the next backup is due, as far as this node knows. Times are epoch milliseconds. */
+/**
+ * When the next backup is due, as far as this node knows. A backup's age is by the shards' time,
+ * and waits are by the monotonic clock, so this node's wall clock plays no part.
+ */
 final class Schedule {
   private static final long LONGEST_RETRY_MILLIS = 60_000;
 
@@ -24,19 +28,23 @@ final class Schedule {
   private @Nullable String baseBuild;
   private long neededAfter = -1;
 
-  private long lookedAt;
-  private long failedAt;
+  // By the monotonic clock: when a backup may be due, when a base may, and when a failure rests.
+  private long dueAt;
+  private long baseAt;
+  private long retryAt;
+
   private long failures;
 
   /** By {@link System#nanoTime}, when the backup under way began or was last found overdue. */
   private OptionalLong runningSince = OptionalLong.empty();
 
-  Schedule(BackupSettings settings) {
+  Schedule(BackupSettings settings, long millis) {
+    dueAt = baseAt = retryAt = millis;
     this.settings = settings;
   }
 
   /** Reads the secrets afresh, so that credentials can be replaced while the node runs. */
-  BackupOrder order() {
+  static BackupOrder orderOf(BackupSettings settings) {
     BucketAccess access = BucketAccess.load(settings.to(), settings.key(), settings.credentials());
     return new BackupOrder(access, settings.keep(), settings.rate());
   }
@@ -45,24 +53,44 @@ final class Schedule {
     return settings.every();
   }
 
+  BackupOrder order() {
+    return orderOf(settings);
+  }
+
+  /** Tells apart the places that an archive may be in. It is never 0. */
+  long destination() {
+    String place = settings.to().store().resolve("/") + " " + settings.to().url();
+    return Json.fingerprint(Json.write(place)) >>> 2 | 1;
+  }
+
   boolean isFor(BucketAddress address) {
     return settings.to().equals(address);
   }
 
   /** Whether to ask the bucket for its last backup, and perhaps take one. */
-  synchronized boolean shouldLook(long now) {
-    return (isDue(now) || ((lacksBase() || lacksCode()) && Math.abs(now - lookedAt) >= BASE_MILLIS))
-        && Math.abs(now - failedAt) >= Math.min(every().toMillis(), LONGEST_RETRY_MILLIS);
+  synchronized boolean shouldLook(long millis) {
+    return millis >= retryAt
+        && (millis >= dueAt || ((lacksBase() || lacksCode()) && millis >= baseAt));
   }
 
-  /** A backup that a wrong clock has dated far ahead must not put off the next. */
-  synchronized boolean isDue(long now) {
-    return Math.abs(now - last) >= every().toMillis();
+  /**
+   * Whether the last backup is too old when the shards say that it is {@code now}. One that is
+   * dated far ahead must not put off the next.
+   */
+  synchronized boolean isDue(long now, long millis) {
+    long left = every().toMillis() - Math.abs(now - last);
+    dueAt = Math.max(dueAt, millis + left);
+    return millis >= dueAt;
+  }
+
+  /** Whatever date it got, no other is due for an interval after the backup that began then. */
+  synchronized void took(long millis) {
+    dueAt = millis + every().toMillis();
   }
 
   /** Takes the last whole backup. */
   synchronized void sawLast(Optional<Contents> backup) {
-    last = backup.map(Contents::time).orElse(0L);
+    last = backup.map(Contents::moment).orElse(0L);
     base = backup.map(list -> Chains.cutOf(list.cuts()).orElse(0)).orElse(0L);
     baseBuild = backup.map(Contents::build).orElse(null);
   }
@@ -70,10 +98,6 @@ final class Schedule {
   /** Notes that a shard's archive is whole only after that cut, and gives the last backup's. */
   synchronized long needBaseAfter(long cut) {
     neededAfter = Math.max(neededAfter, cut);
-    return base;
-  }
-
-  synchronized long base() {
     return base;
   }
 
@@ -94,8 +118,8 @@ final class Schedule {
     runningSince = OptionalLong.of(nanos);
   }
 
-  synchronized void ended(long now) {
-    lookedAt = now;
+  synchronized void ended(long millis) {
+    baseAt = millis + BASE_MILLIS;
     runningSince = OptionalLong.empty();
   }
 
@@ -109,8 +133,8 @@ final class Schedule {
     return true;
   }
 
-  synchronized void failed(long now) {
-    failedAt = now;
+  synchronized void failed(long millis) {
+    retryAt = millis + Math.min(every().toMillis(), LONGEST_RETRY_MILLIS);
     failures++;
   }
 

@@ -37,11 +37,11 @@ final class Shipper implements AutoCloseable {
   private final Thread thread;
   private boolean failing;
 
-  Shipper(Host host, Connector connector) {
+  Shipper(Host host, long destination, Connector connector) {
     this.host = host;
     this.connector = connector;
     queue = host.archive();
-    queue.open(host.budgets().of(Use.ARCHIVE), ready::release);
+    queue.open(destination, host.budgets().of(Use.ARCHIVE), ready::release);
     thread = Thread.ofPlatform().daemon().name("skald-archive").start(this::run);
   }
 

@@ -49,14 +49,13 @@ export function overviewPage(state) {
   ];
 }
 
-/** Each node has its own clock, so the archive's lag is taken by that. */
-function archiveTile({ nodes, pages }) {
-  const [last] = nodes.filter((node) => "restorable" in node).sort((a, b) => a.restorable - b.restorable);
-  if (!last) return false;
-  if (!last.restorable) return tile("Restorable up to", "–", "no backup yet", "warn");
-  const lag = Math.max(0, last.stats.time - last.restorable);
-  return tile("Restorable up to", instant(last.restorable).slice(11, 19),
-    `UTC, ${duration(lag)} ago${pages > 1 ? ", for the nodes below" : ""}`, lag > 60_000 ? "warn" : "");
+/** Every node tells of all shards, but may not have heard the latest. The lag is by its own clock. */
+function archiveTile({ nodes }) {
+  const [best] = nodes.filter((node) => "restorable" in node).sort((a, b) => b.restorable - a.restorable);
+  if (!best) return false;
+  if (!best.restorable) return tile("Restorable up to", "–", "not known yet", "warn");
+  const lag = Math.max(0, best.stats.time - best.restorable);
+  return tile("Restorable up to", instant(best.restorable).slice(11, 19), `UTC, ${duration(lag)} ago`, lag > 60_000 ? "warn" : "");
 }
 
 function recoveryNotice(led) {

@@ -13,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,26 @@ class BackupBucketTest {
 
   /** What the next backup says of the cluster and its code. */
   private Origin origin = ORIGIN;
+
+  private Duration every = Duration.ZERO;
+
+  @Test
+  void noRunOfExtraBackupsShortensTheHistoryEvenAfterAClocksLeap() throws IOException {
+    every = Duration.ofSeconds(100);
+    backUp("a", 4, 0, NO_FAULT);
+    backUp("b", 4, 100, NO_FAULT);
+    String third = backUp("c", 4, 200, NO_FAULT);
+    backUp("d", 4, 300, NO_FAULT);
+    for (int second = 9000; second <= 9100; second += 10) {
+      backUp("e", 4, second, NO_FAULT);
+    }
+    assertThat(bucket.names()).hasSize(13).startsWith(third);
+
+    for (int second = 9200; second <= 9400; second += 100) {
+      backUp("f", 4, second, NO_FAULT);
+    }
+    assertThat(bucket.names()).hasSize(4);
+  }
 
   @Test
   void aBackupUploadsWhatIsNewAndDeletesWhatIsNoLongerNeeded() throws IOException {
@@ -276,7 +297,7 @@ class BackupBucketTest {
       Optional<String> shared = own.find(hash, shareable);
       files.add(shared.isPresent() ? shared.get() : own.add(hash, cut, out -> out.write(1)));
     }
-    Shard shard = new Shard(new ShardCut(cut, 0, 1, 0, 0, List.of()), files);
+    Shard shard = new Shard(new ShardCut(cut, 0, 1, 0, 1000L * clock, List.of()), files);
     BackupBucket.Fence fence =
         () -> {
           step.take();
@@ -285,7 +306,8 @@ class BackupBucketTest {
           }
         };
     Contents contents = new Contents(4, origin, List.of(shard));
-    return own.complete(Instant.ofEpochSecond(clock), contents, keep, fence, warnings::add);
+    return own.complete(
+        Instant.ofEpochSecond(clock), contents, new Keeping(keep, every), fence, warnings::add);
   }
 
   private Optional<String> tryBackUp(String letters, int clock, Step step) {

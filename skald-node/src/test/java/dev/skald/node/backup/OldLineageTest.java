@@ -128,7 +128,7 @@ class OldLineageTest {
     final List<String> warnings = new ArrayList<>();
 
     void prune(String latest) throws IOException {
-      Unneeded old = unneeded(1, Set.of(), warnings::add);
+      Unneeded old = unneeded(Keeping.latest(1), Set.of(), warnings::add);
       remove(supersededBy(read(latest), old, warnings::add), file -> true);
     }
 

@@ -13,8 +13,10 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -23,6 +25,7 @@ public final class SimArchive implements ReplayPlan.Source {
   private final Cluster cluster;
   private final RandomGenerator random;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final Set<Integer> elsewhere = new HashSet<>();
   private long downUntilMicros;
 
   /** Turns the archive on, on every node that runs or will run. */
@@ -33,13 +36,23 @@ public final class SimArchive implements ReplayPlan.Source {
         node -> {
           Host host = node.host();
           host.archive().watch(watcher);
-          host.archive().open(host.budgets().of(Use.ARCHIVE), new Shipper(node, host)::wake);
+          Shipper shipper = new Shipper(node, host, shipsHere(node));
+          host.archive().open(shipper.here ? 1 : 2, host.budgets().of(Use.ARCHIVE), shipper::wake);
         });
   }
 
   /** Turns it off. What has been shipped stays. */
   public void close() {
     cluster.withEachProcess(node -> node.host().archive().close());
+  }
+
+  /** From its next start, that node ships to some other bucket, or to this one again. */
+  public void divert(Node node, boolean away) {
+    var unused = away ? elsewhere.add(node.index()) : elsewhere.remove(node.index());
+  }
+
+  public boolean shipsHere(Node node) {
+    return !elsewhere.contains(node.index());
   }
 
   /** Has every put fail for so long. */
@@ -78,9 +91,11 @@ public final class SimArchive implements ReplayPlan.Source {
   private final class Shipper {
     private final Node node;
     private final Host host;
+    private final boolean here;
     private boolean busy;
 
-    Shipper(Node node, Host host) {
+    Shipper(Node node, Host host, boolean here) {
+      this.here = here;
       this.node = node;
       this.host = host;
     }
@@ -106,7 +121,7 @@ public final class SimArchive implements ReplayPlan.Source {
 
     private void arrive(List<Segment> segments) {
       boolean up = cluster.time().micros() >= downUntilMicros && !node.paused();
-      if (up) {
+      if (up && here) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
           Shipment.write(Format.newest(), 0, segments, bytes);

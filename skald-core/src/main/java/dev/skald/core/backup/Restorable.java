@@ -1,0 +1,66 @@
+package dev.skald.core.backup;
+
+import dev.skald.core.cluster.Topology;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The latest time that the whole cluster is known to be restorable to, from one destination. The
+ * directory's leader works it out from what replicas report, and the other nodes learn it from
+ * there. A report stays true, so a shard that falls silent holds the time where it last was. Any
+ * thread may use it.
+ */
+public final class Restorable {
+  /**
+   * How far the archive has the hashes from {@code shard} to {@code end}.
+   *
+   * @param since see {@link Archived#since}
+   */
+  public record Reach(int shard, int end, long since, long cut) {}
+
+  private static final Comparator<Reach> AGE =
+      Comparator.comparingLong(Reach::since).thenComparingLong(Reach::cut);
+
+  private final Map<Integer, Reach> shards = new HashMap<>();
+  private long needsBaseAfter = -1;
+  private long time;
+
+  public synchronized void take(List<Reach> reports) {
+    for (Reach report : reports) {
+      shards.merge(report.shard, report, (old, next) -> AGE.compare(old, next) > 0 ? old : next);
+      needsBaseAfter = Math.max(needsBaseAfter, report.since);
+    }
+  }
+
+  /** Only a backup of a later cut than this can be the base of every shard. */
+  public synchronized long needsBaseAfter() {
+    return needsBaseAfter;
+  }
+
+  /** Works the time out afresh, given the cut of the latest backup or 0. */
+  public synchronized long advance(long base) {
+    long second = Long.MAX_VALUE;
+    for (int hash = 0; hash < Topology.HASHES; ) {
+      Reach shard = shards.get(hash);
+      if (shard == null) {
+        return time;
+      }
+      second = Math.min(second, shard.since < base ? Cuts.secondOf(shard.cut) : 0);
+      hash = shard.end;
+    }
+    return learn(Math.max(base, second));
+  }
+
+  /** Takes what another node knows, and gives the later of the two. */
+  public synchronized long learn(long other) {
+    time = Math.max(time, other);
+    return time;
+  }
+
+  /** In epoch milliseconds, or 0 while none is known. */
+  public synchronized long time() {
+    return time;
+  }
+}
