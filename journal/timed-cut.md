@@ -30,7 +30,7 @@ be off, and the 10 ms by which `ShardClock` rounds a ceiling down. Stamps keep s
 - **A split is stamped.** A sender that had not cut could learn of a later split from its node's map, and open a channel to a shard that the backup lacks. Each `ShardSpec` now carries the cut before its split,
   and a leader uses a map only once it has reached that. Ignoring the map, and learning splits only from receipts, would have needed no stamp, but finds a thousand shards one round trip at a time.
 - **The directory's agreement has no stamp.** It leaves after a commit, so the wait covers it while clocks are right. A restore already allows for routes and builds that changed after its backup.
-- **The hold stays for format 5,** in `HeldCut` and `CutHold`. This release's command must back up a cluster of 0.5.0 before the upgrade, and a node must honour a hold during it.
+- **The hold stayed for format 5,** in `HeldCut` and `CutHold`, and went with 0.7.0, which runs beside 0.6.0 only.
 
 ## Wrong guesses
 
@@ -74,11 +74,39 @@ We looked for a way to have both, by argument alone. A coordinator can't tell a 
 | Hold until the coordinator releases, for 250 ms at most | It is whole on a quick cluster. But one slow shard then costs all the others 250 ms. |
 | Tell each shard a delay, and have it wait out its own round trip | It is whole with no global pause, and is the one to build if this matters. Each shard needs its own timed exchange, and a change of leader must spoil the attempt again, as it did at 450 hosts. |
 
-We looked again before the release, for a small rule. Falling back to the hold when the answers prove a spread is the second row again, and would keep the hold's code for good. So the condition stays, and the changelog says so.
+0.6.0 kept the condition. 0.7.0 builds the last row, as follows.
 
-`HeldCutTest`'s order case had stopped catching a missing hold, since the simulated coordinator now asks all shards at once. It asks them in turn again, and the planted bug names it as before.
+### A window for each leader
+
+Every answer to a backup has a reading of its leader's monotonic clock, and the coordinator times each request by itself. It chooses a moment on its own stopwatch, and tells each leader between which two of its readings that lies.
+The leader cuts at the first, commits nothing more until the second, and answers 30 ms later. So a shard waits out only its own round trip, and no wall clock takes part.
+
+The objection was that a change of leader spoils the attempt. It need not. The cut still has its time, a new leader goes by that, and the others wait for both. Only then does a backup's order rest on clocks.
+The window costs each shard its own round trip once a backup, queues included. That has not been measured on a large cluster.
+
+### Seconds in doubt
+
+The archive has no coordinator, so its cuts go by clocks. An independent tester showed three ways in which one fault beyond a dead replica, or a suspension alone, broke them:
+[a fast clock](bugs/one-fast-clock-reorders-archive.md), [a slow one](bugs/archive-stalls-writes-each-second.md) and [a suspension](bugs/suspension-reorders-restored-second.md).
+
+| option | outcome |
+| --- | --- |
+| Wait out two clocks' whole difference | Right, but a shard then answers nothing for up to a second of every second. |
+| Remember which clock was outvoted before the third died | Only the leader hears all three, and a restart forgets. It would narrow the case, and not end it. |
+| Have all shards cut by the directory leader's clock | Right under any clocks. But the archive would stop with the directory, every change of its leader would need a rule, and its own suspension another. Not built. |
+| Have a peer confirm the time before every batch | Ends the suspension's case, and doubles every commit's round trips. |
+| Mark the cut as in doubt, wait for nothing, and don't offer it | Chosen. |
+
+`CutTiming` has the rule. A cut is in doubt if turns ran since the last while the shard's clocks were certainly over 70 ms apart, if the machine was found to have stood still, or if a stamp forced it that much too early.
+The doubt is a row, so the next leader inherits it, and a segment's link repeats it, so a restore sees it in the heads.
+
+- **It must be known when the cut is sealed,** or the latest second could never be judged. So the batch that ends in a cut waits for a peer's answer before it is proposed, which is one more round trip a second.
+- **The limit is on error, and not on the wait.** A limit on the wait was the first idea. But a starved host's late frames lower its floor, and it would have put most seconds of a large cluster in doubt.
+- **A shard in doubt cuts by the earlier clock.** By the later, its stamps would make every sound shard cut early and wait.
+- **`restore` takes the last second before, and says so.** A refusal would leave the operator to search. `--any-order` is there because a doubt can last as long as two faults do, and after a disaster a later state with whole sagas may be worth more than order.
 
 ## Left
 
-A machine that is suspended across the cut for under a second wakes with a ceiling that is too low, and may take a later write into the cut before a peer corrects it. Sagas are not affected.
+A leader that wakes from a short suspension, has a batch replicated, and dies before any peer has answered it, leaves no record of the doubt. Doubting every cut that a new leader finds overdue would close that, but would also withhold the seconds around every death and restart.
+
 A backup still starts again if every replica of some shard dies or moves before its files have been copied.

@@ -156,7 +156,8 @@ final class ArchiveDrill {
       cluster.time().runFor(500);
     }
     if (archives) {
-      long latest = archive.chainsFrom(bases.lastEntry().getValue()).latest();
+      Chains chains = archive.chainsFrom(bases.lastEntry().getValue());
+      long latest = chains.inOrderUpTo(Math.min(chains.latest(), claimed()));
       Invariant.BACKUPS_SHOW_ONE_MOMENT.require(
           latest >= claimed(), () -> "The nodes claim " + claimed() + ", but it ends at " + latest);
     }
@@ -207,6 +208,7 @@ final class ArchiveDrill {
     Chains chains = archive.chainsFrom(backup);
     long first = Cuts.secondOf(cut.getAsLong()) + 1000;
     long second = random.nextBoolean() ? first : first + 1000 * random.nextLong(8);
-    return backup.replayed(chains.replayPlansTo(Math.min(second, chains.latest())), archive);
+    return backup.replayed(
+        chains.replayPlansTo(chains.inOrderUpTo(Math.min(second, chains.latest()))), archive);
   }
 }

@@ -1,10 +1,13 @@
 package dev.skald.simulation;
 
+import static dev.skald.simulation.lab.Flaw.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.archive.Chains;
 import dev.skald.core.backup.Cuts;
 import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.SpreadLoad;
 import dev.skald.simulation.load.WritesInTurn;
@@ -13,9 +16,16 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.Snapshot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The continuous archive, in orders of faults that its chains must or can't survive. */
 class ArchiveTest {
@@ -277,6 +287,158 @@ class ArchiveTest {
           assertThat(shop.drill.claimed()).isBetween(before, shop.chains().latest());
           shop.drill.forgetReports();
           assertThat(shop.drill.claimed()).isLessThanOrEqualTo(shop.chains().latest());
+        });
+  }
+
+  /** Clients write to every shard in turn meanwhile. Gives the number of seconds on offer. */
+  private static int assertKeepsOrder(Shop shop, Runnable meanwhile) {
+    Stage stage = shop.stage;
+    int shards = stage.cluster.topology().shards().size();
+    long first = Cuts.secondOf(stage.time.trueMillis()) + 1000;
+    List<WritesInTurn> writers = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      List<String> tapes =
+          IntStream.range(0, 10 * shards).mapToObj(n -> stage.keyOn(n % shards, "tape")).toList();
+      writers.add(new WritesInTurn(stage.client, tapes));
+    }
+    meanwhile.run();
+    long last = stage.time.trueMillis();
+    writers.forEach(WritesInTurn::stop);
+    stage.time.runFor(3000);
+    return assertInOrder(
+        shop, first, last, restored -> writers.forEach(writer -> writer.auditIn(restored)));
+  }
+
+  private static int assertInOrder(Shop shop, long first, long last, Consumer<Client> audit) {
+    Chains chains = shop.chains();
+    assertThat(chains.inOrderUpTo(shop.drill.claimed())).isEqualTo(shop.drill.claimed());
+    int offered = 0;
+    for (long second = first; second <= last; second += 1000) {
+      if (chains.inOrderUpTo(second) == second) {
+        Snapshot then = shop.base.replayed(chains.replayPlansTo(second), shop.drill.archive());
+        Cluster old = shop.stage.cluster;
+        Cluster restored = new Cluster(old.app(), old.layout(), 1, null, then);
+        restored.time().skip(60_000);
+        restored.time().runUntil(restored::healthy, 60_000);
+        audit.accept(new Client(restored));
+        offered++;
+      }
+    }
+    return offered;
+  }
+
+  /** Gives the nodes of the second shard, which shares none with the first. */
+  private static void playTrios(BiConsumer<Shop, List<Node>> script) {
+    Stage.play(
+        new Layout(6, 1, 2, Settings.DEFAULT).with(ArchiveDrill.AMPLE_LOG),
+        stage -> {
+          List<Integer> trio = stage.cluster.topology().shards().getLast().nodes();
+          script.accept(new Shop(stage), trio.stream().map(stage.cluster::node).toList());
+        });
+  }
+
+  @Test
+  void everySecondKeepsOrderWhenRightClocksDifferAsFarAsTheyMay() {
+    playTrios(
+        (shop, trio) -> {
+          shop.stage.cluster.nodes().forEach(n -> n.setClockError(trio.contains(n) ? 10 : -10));
+          shop.stage.time.runFor(2000);
+          assertThat(assertKeepsOrder(shop, () -> shop.stage.time.runFor(4000))).isEqualTo(4);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 2", "-50, 2", "200, 0", "700, 0", "-600, 0", "3600000, 2", "-3600000, 2"})
+  void oneWrongClockOfTwoNeitherReordersASecondNorHoldsWritesBack(long error, int leastOffered) {
+    playTrios(
+        (shop, trio) -> {
+          Stage stage = shop.stage;
+          trio.getFirst().setClockError(error);
+          stage.time.runFor(6000);
+          trio.getLast().crash();
+          stage.time.runFor(5000);
+
+          for (int i = 0; i < 40; i++) {
+            long began = stage.time.micros();
+            String tape = stage.keyOn(i % 2, "tape");
+            Request write = stage.client.call("tape", tape, new Tape.Append(1, false, NONE, ""));
+            stage.cluster.ask(stage.leader(i % 2), write);
+            assertThat(stage.time.micros() - began).isLessThan(110_000);
+            stage.time.runFor(25);
+          }
+          assertThat(assertKeepsOrder(shop, () -> stage.time.runFor(2000)))
+              .isGreaterThanOrEqualTo(leastOffered);
+
+          trio.getLast().start();
+          stage.time.runFor(6000);
+          assertThat(shop.drill.claimed()).isGreaterThan(stage.time.trueMillis() - 3000);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 5, 120})
+  void aSecondThatALeaderSleepsThroughIsNotOfferedOutOfOrder(long millisBefore) {
+    playTrios(
+        (shop, trio) -> {
+          Stage stage = shop.stage;
+          Node sleeper = stage.leader(1);
+          long cut = Cuts.secondOf(stage.time.trueMillis()) + 2000;
+          List<String> tapes = List.of(stage.keyOn(0, "tape"), stage.keyOn(1, "tape"));
+          Request later =
+              stage.client.call("tape", tapes.getLast(), new Tape.Append(2, false, NONE, ""));
+          Request first =
+              stage.client.call("tape", tapes.getFirst(), new Tape.Append(1, false, NONE, ""));
+          stage.time.runFor(cut - millisBefore - stage.time.trueMillis());
+          stage.time.afterMillis(
+              millisBefore + 40,
+              () ->
+                  stage
+                      .leader(0)
+                      .submit(List.of(first), done -> sleeper.submit(List.of(later), end -> {})));
+          sleeper.suspend(250);
+          stage.time.runFor(4000);
+
+          int offered =
+              assertInOrder(
+                  shop,
+                  cut,
+                  cut + 2000,
+                  restored -> {
+                    List<Tape> kept = restored.states("tape", tapes, Tape.class);
+                    assertThat(kept.getFirst().marks())
+                        .hasSizeGreaterThanOrEqualTo(kept.getLast().marks().size());
+                  });
+          assertThat(offered).isPositive();
+        });
+  }
+
+  @Test
+  void everySecondOnOfferKeepsOrderThroughShortSuspensions() {
+    playTrios(
+        (shop, trio) -> {
+          Stage stage = shop.stage;
+          RandomGenerator random = stage.cluster.newRandom();
+          Runnable suspensions =
+              () -> {
+                for (int i = 0; i < 3; i++) {
+                  stage.time.runFor(random.nextLong(1500, 2500));
+                  Node sleeper = stage.leader(random.nextInt(2));
+                  sleeper.suspend(random.nextLong(15, 900));
+                  stage.time.runFor(500);
+                  sleeper.setClockError(0);
+                }
+              };
+          assertThat(assertKeepsOrder(shop, suspensions)).isPositive();
+        });
+  }
+
+  @Test
+  void sagasStayWholeInEverySecondUnderAnyClocks() {
+    playTrios(
+        (shop, trio) -> {
+          trio.forEach(node -> node.setClockError(400));
+          shop.stage.time.runFor(6000);
+          assertThat(shop.drill.audit()).isGreaterThan(4);
         });
   }
 

@@ -1,7 +1,9 @@
 package dev.skald.simulation;
 
 import static java.util.Collections.disjoint;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.ShardCut;
@@ -30,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,6 +81,38 @@ class BackupMomentTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, -500, 500, 3_600_000})
+  void soTheyAreIfEveryClockOfAShardIsWrong(long error) {
+    Stage.play(
+        WIDE,
+        stage -> {
+          List<Integer> trio = stage.cluster.topology().shards().getLast().nodes();
+          trio.forEach(node -> stage.cluster.node(node).setClockError(error));
+          stage.time.runFor(5000);
+          assertKeepsOrder(stage, new Snapshot.Taker(stage.cluster));
+        });
+  }
+
+  @Test
+  void aCutThatALeaderSleepsThroughIsNoBackup() {
+    Stage.play(
+        WIDE,
+        stage -> {
+          Node sleeper = stage.leader(1);
+          Snapshot.Taker taker =
+              onceArmed(
+                  stage,
+                  cut -> {
+                    stage.time.runFor(cut - stage.time.trueMillis() - 120);
+                    sleeper.suspend(250);
+                  });
+
+          assertThatThrownBy(taker::take).isInstanceOf(IOException.class);
+          assertKeepsOrder(stage, new Snapshot.Taker(stage.cluster));
+        });
+  }
+
   @Test
   void soTheyAreIfAShardIsArmedTooLate() {
     Stage.play(
@@ -89,7 +124,7 @@ class BackupMomentTest {
                   private boolean late = true;
 
                   @Override
-                  public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+                  public List<Backup.Timed> ask(List<Request.OfCut> requests) throws IOException {
                     if (late && requests.getFirst() instanceof Request.Arm) {
                       late = false;
                       for (Request.OfCut request : requests) {
@@ -114,7 +149,7 @@ class BackupMomentTest {
                   private boolean refuses = true;
 
                   @Override
-                  public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+                  public List<Backup.Timed> ask(List<Request.OfCut> requests) throws IOException {
                     if (refuses && requests.getFirst() instanceof Request.Arm) {
                       refuses = false;
                       super.ask(requests.subList(1, requests.size()));
@@ -282,14 +317,14 @@ class BackupMomentTest {
               take(
                   onceArmed(
                       stage,
+                      arm -> arm.hash() == stage.id(1) ? atOnce(arm) : arm,
                       cut -> {
-                        // As if the clocks of this shard alone were fast.
                         stage.client.askOk(new Request.Cut(stage.id(1), cut));
                         stage.network.trap(frame -> frame.kind() == Frames.Kind.PARCEL);
                         split(stage, 1);
                         accounts.add(stage.keyOn(2, "account"));
+                        assertThat(stage.time.trueMillis()).isLessThan(cut - 1000);
                         stage.startTrip(trip, accounts.getFirst());
-                        assertThat(stage.time.trueMillis()).isLessThan(cut);
                       }));
 
           Cluster restored = restore(stage, backup);
@@ -330,7 +365,7 @@ class BackupMomentTest {
           take(
               new Snapshot.Taker(stage.cluster) {
                 @Override
-                public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+                public List<Backup.Timed> ask(List<Request.OfCut> requests) throws IOException {
                   rounds.add(requests.getFirst());
                   return super.ask(requests);
                 }
@@ -394,14 +429,29 @@ class BackupMomentTest {
 
   /** A slow first round makes the backup give some seconds' notice. {@code then} gets the cut. */
   private static Snapshot.Taker onceArmed(Stage stage, LongConsumer then) {
+    return onceArmed(stage, arm -> arm, then);
+  }
+
+  /** As if every clock of that shard were fast, the monotonic ones too. */
+  private static Request.Arm atOnce(Request.Arm arm) {
+    Request.Arm.Window window = new Request.Arm.Window(requireNonNull(arm.window()).run(), 0, 0);
+    return new Request.Arm(arm.hash(), arm.number(), arm.cut(), window);
+  }
+
+  private static Snapshot.Taker onceArmed(
+      Stage stage, UnaryOperator<Request.Arm> change, LongConsumer then) {
     return new Snapshot.Taker(stage.cluster) {
       private boolean first = true;
 
       @Override
-      public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+      public List<Backup.Timed> ask(List<Request.OfCut> requests) throws IOException {
         stage.time.runFor(first ? 2000 : 0);
         first = false;
-        List<Backup.Reached> answers = super.ask(requests);
+        List<Backup.Timed> answers =
+            super.ask(
+                requests.stream()
+                    .map(each -> each instanceof Request.Arm arm ? change.apply(arm) : each)
+                    .toList());
         if (requests.getFirst() instanceof Request.Arm arm) {
           armedWith = arm.cut();
         }

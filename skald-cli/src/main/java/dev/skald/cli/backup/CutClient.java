@@ -49,7 +49,7 @@ final class CutClient implements Backup.Cluster, CutFiles.Source, AutoCloseable 
   }
 
   @Override
-  public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+  public List<Backup.Timed> ask(List<Request.OfCut> requests) throws IOException {
     return cluster.askAtOnce(requests);
   }
 

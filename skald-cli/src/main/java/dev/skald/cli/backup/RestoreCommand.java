@@ -92,6 +92,12 @@ public final class RestoreCommand extends FolderCommand {
   private @Nullable String at;
 
   @Option(
+      names = "--any-order",
+      description =
+          "Take a second of the archive that may hold a client's write without the one before.")
+  private boolean anyOrder;
+
+  @Option(
       names = "--force",
       description =
           "Take a --classpath that can't read or finish all that is stored, or can't be checked.")
@@ -185,11 +191,11 @@ public final class RestoreCommand extends FolderCommand {
     if (at != null) {
       Instant time = timeIn(at);
       List<String> bases = name == null ? namesIn(bucket) : List.of(choose(bucket));
-      return RestorePoint.at(bucket, bases, time, this::warn);
+      return RestorePoint.at(bucket, bases, time, anyOrder, this::warn);
     }
     String chosen = choose(bucket);
     return name == null
-        ? RestorePoint.latest(bucket, chosen, this::warn)
+        ? RestorePoint.latest(bucket, chosen, anyOrder, this::warn)
         : RestorePoint.of(chosen, bucket.read(chosen));
   }
 

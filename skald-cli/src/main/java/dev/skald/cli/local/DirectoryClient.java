@@ -13,6 +13,7 @@ import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Format;
 import dev.skald.node.backup.AncestryCheck;
+import dev.skald.node.backup.Attempts;
 import dev.skald.node.backup.BackupOrder;
 import dev.skald.node.backup.Progress;
 import java.io.IOException;
@@ -117,15 +118,26 @@ public final class DirectoryClient implements AncestryCheck.Cluster, AutoCloseab
     return Json.mapper().treeToValue(send(call), Progress.class);
   }
 
-  public List<Backup.Reached> askAtOnce(List<Request.OfCut> requests) throws IOException {
+  public List<Backup.Timed> askAtOnce(List<Request.OfCut> requests) throws IOException {
     recognise();
-    List<CompletableFuture<JsonNode>> sent =
-        requests.stream().map(DirectoryClient::callFor).map(transport::send).toList();
-    List<Backup.Reached> answers = new ArrayList<>();
-    for (CompletableFuture<JsonNode> answer : sent) {
-      answers.add(Json.mapper().treeToValue(join(answer), Backup.Reached.class));
+    List<CompletableFuture<Backup.Timed>> sent = requests.stream().map(this::ask).toList();
+    List<Backup.Timed> answers = new ArrayList<>();
+    for (CompletableFuture<Backup.Timed> answer : sent) {
+      answers.add(join(answer));
     }
     return answers;
+  }
+
+  private CompletableFuture<Backup.Timed> ask(Request.OfCut request) {
+    long askedAt = Attempts.millis();
+    return transport
+        .send(callFor(request))
+        .thenApply(
+            answer ->
+                new Backup.Timed(
+                    askedAt,
+                    Attempts.millis(),
+                    Json.mapper().treeToValue(answer, Backup.Reached.class)));
   }
 
   @Override
@@ -136,7 +148,7 @@ public final class DirectoryClient implements AncestryCheck.Cluster, AutoCloseab
 
   @Override
   public long latestCut() throws IOException {
-    return askAtOnce(List.of(new Request.Cut(0, 0))).getFirst().number();
+    return askAtOnce(List.of(new Request.Cut(0, 0))).getFirst().reached().number();
   }
 
   private static HttpCall callFor(Request.OfCut request) {
@@ -145,7 +157,16 @@ public final class DirectoryClient implements AncestryCheck.Cluster, AutoCloseab
         kind -> HttpCall.of("POST", "v1", "admin", kind, number, Integer.toString(request.hash()));
     return switch (request) {
       case Request.Cut unused -> call.apply("cuts");
-      case Request.Arm arm -> call.apply("arms").query("cut", Long.toString(arm.cut()));
+      case Request.Arm arm -> {
+        HttpCall timed = call.apply("arms").query("cut", Long.toString(arm.cut()));
+        Request.Arm.Window window = arm.window();
+        yield window == null
+            ? timed
+            : timed
+                .query("run", Long.toString(window.run()))
+                .query("from", Long.toString(window.from()))
+                .query("to", Long.toString(window.to()));
+      }
     };
   }
 
@@ -200,7 +221,7 @@ public final class DirectoryClient implements AncestryCheck.Cluster, AutoCloseab
     }
   }
 
-  private static JsonNode join(CompletableFuture<JsonNode> answer) throws IOException {
+  private static <T> T join(CompletableFuture<T> answer) throws IOException {
     try {
       return answer.join();
     } catch (CompletionException e) {

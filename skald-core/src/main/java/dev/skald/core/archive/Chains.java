@@ -79,6 +79,24 @@ public final class Chains {
     return Math.max(cutOf(base).orElseThrow(), Cuts.secondOf(firstEnd().cut()));
   }
 
+  /** The latest second up to that cut that no shard has in doubt, or else the base's own cut. */
+  public long inOrderUpTo(long cut) {
+    List<Segment.Link> doubted =
+        walk(cut).stream()
+            .flatMap(walk -> walk.steps.stream())
+            .map(ReplayPlan.Step::link)
+            .filter(Segment.Link::inDoubt)
+            .sorted(Comparator.comparingLong(link -> -link.to().cut()))
+            .toList();
+    long second = cut;
+    for (Segment.Link link : doubted) {
+      if (link.from().cut() < second && second <= link.to().cut()) {
+        second = Cuts.secondOf(link.from().cut());
+      }
+    }
+    return Math.max(second, cutOf(base).orElseThrow());
+  }
+
   /** Gives each shard of that second in hash order. It must be from the base's to the latest. */
   public List<ReplayPlan> replayPlansTo(long cut) {
     List<ReplayPlan> replayPlans = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.skald.core.archive;
 
+import dev.skald.core.backup.CutDoubt;
 import dev.skald.core.backup.Cuts;
 import dev.skald.core.backup.Mark;
 import dev.skald.core.backup.Segment;
@@ -78,7 +79,8 @@ public final class Segmenter {
   }
 
   private void end(int upper) {
-    sink.accept(new Segment(new Segment.Link(shard, from, to, upper), batches), taken);
+    boolean inDoubt = to.cut() > from.cut() && CutDoubt.isIn(batches.getLast(), to.cut());
+    sink.accept(new Segment(new Segment.Link(shard, from, to, upper, inDoubt), batches), taken);
     batches = new ArrayList<>();
     bytes = 0;
     from = to;

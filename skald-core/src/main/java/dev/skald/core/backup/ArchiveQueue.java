@@ -113,7 +113,9 @@ public final class ArchiveQueue {
     Archived row = Archived.in(rows);
     if (row != null && row.destination() == destination(rows)) {
       int end = Placement.get(rows, spec).end();
-      Restorable.Reach reach = new Restorable.Reach(spec.id(), end, row.since(), row.mark().cut());
+      Restorable.Reach reach =
+          new Restorable.Reach(
+              spec.id(), end, row.since(), row.mark().cut(), CutDoubt.in(rows).cut());
       synchronized (this) {
         replicas.put(spec.id(), reach);
       }

@@ -2,6 +2,7 @@ package dev.skald.core.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
 import dev.skald.core.state.Key;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +25,12 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Has every shard keep the same cut. It arms each with a time that is a little way off, and they
- * then cut by their own clocks, so none waits for another. {@code skald backup}, the nodes and the
- * simulation all run this.
+ * Has every shard keep the same cut. It arms each with a moment that is a little way off, both by
+ * its leader's monotonic clock and as a time, for any later leader. So none waits for another.
+ * {@code skald backup}, the nodes and the simulation all run this.
  */
 public final class Backup {
   private static final long POLL_MILLIS = 50;
@@ -58,8 +61,28 @@ public final class Backup {
    *
    * @param cut the latest that the shard has reached
    * @param armed the cut of its {@link ScheduledCut}, or 0
+   * @param stamp null in format 6
    */
-  public record Times(long now, long cut, long armed) {}
+  public record Times(
+      long now,
+      long cut,
+      long armed,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stamp stamp) {}
+
+  /** A reading of a leader's monotonic clock, which {@code run} tells from any other. */
+  public record Stamp(long run, long millis) {}
+
+  /** An answer that was made between those readings of {@link Cluster#millis}. */
+  public record Timed(long askedAt, long heardAt, Reached reached) {
+    /** Where that reading lies on the leader's clock. It is as wide as this round trip. */
+    Request.Arm.@Nullable Window windowAt(long millis) {
+      Stamp stamp = reached.times.stamp;
+      return stamp == null
+          ? null
+          : new Request.Arm.Window(
+              stamp.run, stamp.millis + millis - heardAt, stamp.millis + millis - askedAt);
+    }
+  }
 
   /** The directory's answer that tells apart two foundings of one cluster. */
   public record Founding(String id, long lastUnnamedCut) {
@@ -80,7 +103,7 @@ public final class Backup {
   /** The way to a cluster, and to the passing of time. */
   public interface Cluster {
     /** Sends the requests all at once, and gives their answers in the same order. */
-    List<Reached> ask(List<Request.OfCut> requests) throws IOException;
+    List<Timed> ask(List<Request.OfCut> requests) throws IOException;
 
     /** Empty while the node is still saving it. Throws if the node does not have it. */
     Optional<ShardCut> describe(int node, int shard, long number) throws IOException;
@@ -118,6 +141,9 @@ public final class Backup {
   /** For each shard, its cut on the replicas that have yet to be tried, with no parts. */
   private final Map<Integer, Queue<ShardCut>> spares = new ConcurrentHashMap<>();
 
+  /** Each shard's latest answer. */
+  private final Map<Integer, Timed> heard = new HashMap<>();
+
   private long slowestRoundMillis;
 
   public Backup(Cluster cluster) {
@@ -140,13 +166,18 @@ public final class Backup {
       long dueAt = cluster.millis() + ((LEAST_NOTICE_MILLIS + slowestRoundMillis) << arming);
       long reached = shards.stream().mapToLong(shard -> shard.times().cut()).max().orElseThrow();
       long cut = Math.max(reached + 1, dueAt + usualClockLead());
-      shards = askPatiently(shards, hash -> new Request.Arm(hash, number, cut));
+      Map<Integer, Request.Arm.@Nullable Window> windows = new HashMap<>();
+      heard.forEach((shard, answer) -> windows.put(shard, answer.windowAt(dueAt)));
+      shards = askPatiently(shards, hash -> new Request.Arm(hash, number, cut, windows.get(hash)));
       // A shard that was armed after the time may have run turns that should follow the cut.
       if (cluster.millis() <= dueAt && areArmed(shards, number, cut)) {
         // The clocks may have been read at the end of a round, and an early cut would have to wait.
         cluster.sleep(Math.max(0, dueAt + slowestRoundMillis - cluster.millis()));
         // Asking also brings the cut to a shard whose clocks are behind.
         List<Reached> keepers = askPatiently(shards, hash -> new Request.Cut(hash, cut));
+        if (keepers.stream().anyMatch(each -> each.times().armed() == 0)) {
+          throw new IOException("A shard's clocks could not vouch for the moment of its cut");
+        }
         requireWhole(keepers, number);
         keepers.forEach(this::noteSpares);
         return cluster.awaitEach(keepers, this::awaitSaved);
@@ -208,9 +239,11 @@ public final class Backup {
         known.isEmpty() ? gapsIn(found) : known.stream().map(Reached::shard).toList();
     for (; !hashes.isEmpty(); hashes = gapsIn(found)) {
       long askedAt = cluster.millis();
-      for (Reached shard : cluster.ask(hashes.stream().map(request::apply).toList())) {
+      for (Timed answer : cluster.ask(hashes.stream().map(request::apply).toList())) {
+        Reached shard = answer.reached();
+        heard.put(shard.shard(), answer);
         found.put(shard.shard(), shard);
-        clockLeads.add(shard.times().now() - askedAt);
+        clockLeads.add(shard.times().now() - answer.askedAt());
       }
       slowestRoundMillis = Math.max(slowestRoundMillis, cluster.millis() - askedAt);
     }

@@ -17,8 +17,9 @@ public final class Restorable {
    * How far the archive has the hashes from {@code shard} to {@code end}.
    *
    * @param since see {@link Archived#since}
+   * @param doubted see {@link CutDoubt#cut}
    */
-  public record Reach(int shard, int end, long since, long cut) {}
+  public record Reach(int shard, int end, long since, long cut, long doubted) {}
 
   private static final Comparator<Reach> AGE =
       Comparator.comparingLong(Reach::since).thenComparingLong(Reach::cut);
@@ -42,15 +43,17 @@ public final class Restorable {
   /** Works the time out afresh, given the cut of the latest backup or 0. */
   public synchronized long advance(long base) {
     long second = Long.MAX_VALUE;
+    long doubted = 0;
     for (int hash = 0; hash < Topology.HASHES; ) {
       Reach shard = shards.get(hash);
       if (shard == null) {
         return time;
       }
       second = Math.min(second, shard.since < base ? Cuts.secondOf(shard.cut) : 0);
+      doubted = Math.max(doubted, shard.doubted);
       hash = shard.end;
     }
-    return learn(Math.max(base, second));
+    return learn(second > doubted ? Math.max(base, second) : base);
   }
 
   /** Takes what another node knows, and gives the later of the two. */

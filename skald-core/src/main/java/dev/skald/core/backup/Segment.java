@@ -1,5 +1,7 @@
 package dev.skald.core.backup;
 
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
@@ -11,14 +13,18 @@ public record Segment(Link link, List<byte[]> batches) {
    *
    * @param upper 0, unless it is the batch of a split: then the shard that also begins at {@code
    *     from}
+   * @param inDoubt whether it ends in a cut that is in doubt: see {@link CutDoubt}
    */
-  public record Link(int shard, Mark from, Mark to, int upper) {
+  public record Link(int shard, Mark from, Mark to, int upper, boolean inDoubt) {
     public static Link read(Input in) {
-      return new Link(in.i32(), Mark.read(in), Mark.read(in), in.i32());
+      int shard = in.i32();
+      boolean inDoubt = in.fields().has(Field.CUT_IN_DOUBT);
+      return new Link(shard, Mark.read(in), Mark.read(in), in.i32(), inDoubt);
     }
 
     public Output writeTo(Output out) {
-      return to.writeTo(from.writeTo(out.i32(shard))).i32(upper);
+      out.i32(shard).fields(Fields.NONE.with(Field.CUT_IN_DOUBT, inDoubt));
+      return to.writeTo(from.writeTo(out)).i32(upper);
     }
 
     public boolean endsInCut() {

@@ -17,11 +17,8 @@ public final class CutWait {
   /** Two right clocks may be 20 ms apart, and a shard's ceiling may be rounded down by 10. */
   private static final long MARGIN_MILLIS = 30;
 
-  /** Clocks that are further off than this cost clients' order, and not the shard's service. */
+  /** A shard that knows the time no better than this does not wait for it. */
   private static final long LONGEST_MILLIS = 2000;
-
-  /** The same for the archive's cuts, which come every second. */
-  private static final long LONGEST_RECURRING_MILLIS = 250;
 
   /** Once so much of answers waits, commits do too. */
   private static final int MOST_KEPT_BYTES = 1 << 20;
@@ -32,20 +29,36 @@ public final class CutWait {
   private long keptBytes;
   private boolean lasts;
   private boolean waking;
-  private long cut;
 
-  /** By the monotonic clock. */
-  private long endsAt;
+  // By the monotonic clock: when the cut has come by the shard's clocks at the latest, and when a
+  // backup's window ends.
+  private long cutBy = Long.MIN_VALUE / 2;
+  private long windowEnd = Long.MIN_VALUE / 2;
+
+  private long cut;
 
   CutWait(Loop loop, ShardTime time) {
     this.loop = loop;
     this.time = time;
   }
 
-  public void begin(long nextCut, boolean forBackup) {
+  /** Waits for the shard's clocks to pass that cut, or else gives false. */
+  public boolean awaitTime(long nextCut) {
+    long toCut = nextCut - time.reached();
+    if (toCut > LONGEST_MILLIS) {
+      return false;
+    }
     cut = nextCut;
+    cutBy = loop.millis() + toCut;
     lasts = true;
-    endsAt = loop.millis() + (forBackup ? LONGEST_MILLIS : LONGEST_RECURRING_MILLIS);
+    look();
+    return true;
+  }
+
+  /** Waits for a cut that has come after so long, whatever the clocks say. */
+  public void awaitMillis(long millis) {
+    windowEnd = loop.millis() + millis;
+    lasts = true;
     look();
   }
 
@@ -56,7 +69,7 @@ public final class CutWait {
 
   /** Whether the open batch must not be sealed. */
   public boolean holdsCommits() {
-    return lasts && (time.reached() < cut || keptBytes > MOST_KEPT_BYTES);
+    return lasts && (toCut() > 0 || keptBytes > MOST_KEPT_BYTES);
   }
 
   /** Sends a committed answer once the wait is over, even if the leader has gone by then. */
@@ -65,11 +78,15 @@ public final class CutWait {
     keptBytes += bytes;
   }
 
+  private long toCut() {
+    long now = loop.millis();
+    return Math.max(windowEnd - now, Math.min(cutBy - now, cut - time.reached()));
+  }
+
   /** Ends the wait, or else has the loop wake when the next part of it may be over. */
   private void look() {
-    long now = loop.millis();
-    long toCut = cut - time.reached();
-    long left = Math.min(toCut > 0 ? toCut : toCut + MARGIN_MILLIS, endsAt - now);
+    long toCut = toCut();
+    long left = toCut > 0 ? toCut : toCut + MARGIN_MILLIS;
     if (left <= 0) {
       lasts = false;
       List<Runnable> due = answers;

@@ -12,6 +12,7 @@ import dev.skald.core.state.Placement;
 import dev.skald.model.json.Json;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class Cutter {
 
   private final Context context;
   private final Cuts cuts;
+  private final CutTiming timing;
   private final List<RequestFrames.Caller> unanswered = new ArrayList<>();
   private @Nullable ScheduledCut scheduled;
   private Topology admitted;
@@ -33,7 +35,7 @@ final class Cutter {
     this.context = context;
     cuts = context.cuts;
     scheduled = ScheduledCut.in(context.rows);
-    beginWait(); // The last leader may have been waiting.
+    timing = new CutTiming(context);
     admitted = context.env.clusterMap().founding();
     followMap();
   }
@@ -58,25 +60,26 @@ final class Cutter {
   /** Call it once the clocks have been read. Says whether the open batch may take more turns. */
   boolean beginRound() {
     followMap();
-    if (scheduled != null && context.now() >= scheduled.cut()) {
-      cuts.reach(scheduled.cut());
-    }
-    if (context.env.archive().isOpen()) {
-      cutEachSecond();
+    boolean archives = context.env.archive().isOpen();
+    if (archives || awaitsBackup()) {
+      cutAt(timing.time(), archives);
     }
     return cuts.latest() == cuts.latestSealed();
   }
 
-  private void cutEachSecond() {
+  private void cutAt(long time, boolean archives) {
     if (scheduled == null) {
       scheduled = new ScheduledCut(backups(), 0, here()).putIn(context.rows);
+    } else if (awaitsBackup() && timing.isDue(scheduled.cut(), time)) {
+      cuts.reach(scheduled.cut());
     }
-    // A fast clock's cut would reach every shard, and none could cut again until that time.
-    cuts.reach(Cuts.secondOf(context.time.certain() ? context.now() : context.time.date()));
+    if (archives) {
+      cuts.reach(Cuts.secondOf(time));
+    }
   }
 
-  private void beginWait() {
-    context.cutWait.begin(cuts.latest(), scheduled != null && scheduled.cut() == cuts.latest());
+  private boolean awaitsBackup() {
+    return scheduled != null && scheduled.keeper() == null;
   }
 
   void take(RequestFrames.Caller caller, Request.OfCut request) {
@@ -85,6 +88,7 @@ final class Cutter {
       case Request.Arm arm -> {
         if (arm.number() > backups() && arm.cut() > cuts.latest()) {
           scheduled = new ScheduledCut(arm.number(), arm.cut(), null).putIn(context.rows);
+          timing.arm(arm.window());
         }
         context.afterCommit(answer(caller, reached(backups(), here())));
       }
@@ -117,7 +121,7 @@ final class Cutter {
   private Backup.Reached reached(long number, ScheduledCut.Keeper at) {
     context.time.readClocks();
     long due = scheduled == null ? 0 : scheduled.cut();
-    Backup.Times times = new Backup.Times(context.time.date(), cuts.latest(), due);
+    Backup.Times times = new Backup.Times(context.time.date(), cuts.latest(), due, timing.stamp());
     List<Integer> spares = at.nodes().subList(1, at.nodes().size());
     return new Backup.Reached(number, at.shard(), at.end(), at.nodes().getFirst(), times, spares);
   }
@@ -140,18 +144,32 @@ final class Cutter {
     return scheduled != null && scheduled.keeper() == null && scheduled.cut() <= cuts.latest();
   }
 
+  /** What a round trip must show before the open batch may take effect, if it ends in a cut. */
+  @Nullable BooleanSupplier takeCheck() {
+    return cuts.latest() > cuts.latestSealed() ? timing.checkOfLastTurns() : null;
+  }
+
   /** Seals the open batch with {@code sealer}, and gives what that gave. */
   byte[] seal(Supplier<byte[]> sealer) {
     if (cuts.latest() > cuts.latestSealed()) {
-      beginWait();
-      if (scheduled != null && endsInBackup()) {
-        scheduled =
-            new ScheduledCut(scheduled.number(), scheduled.cut(), here()).putIn(context.rows);
+      boolean forBackup = endsInBackup();
+      boolean inOrder = timing.sealing(forBackup);
+      if (scheduled != null && forBackup) {
+        // No replica keeps a cut that is in doubt, so the backup starts again.
+        long kept = inOrder ? scheduled.cut() : 0;
+        scheduled = new ScheduledCut(scheduled.number(), kept, here()).putIn(context.rows);
       }
     }
     byte[] batch = sealer.get();
     cuts.sealed();
     return batch;
+  }
+
+  void committed() {
+    cuts.committed();
+    if (context.env.archive().isOpen() || awaitsBackup()) {
+      timing.noticeSuspension(); // This leader may hand over before it has another round.
+    }
   }
 
   void close() {

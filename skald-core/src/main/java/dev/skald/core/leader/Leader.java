@@ -395,10 +395,15 @@ public final class Leader {
   public @Nullable BooleanSupplier takeTimeCheck(boolean endsGroup) {
     BooleanSupplier turns = context.time.takeCheck();
     BooleanSupplier waits = hasChanges() ? context.time.checkOfWaits(endsGroup) : null;
-    if (turns == null || waits == null) {
-      return turns == null ? waits : turns;
+    return both(both(turns, waits), cutter.takeCheck());
+  }
+
+  private static @Nullable BooleanSupplier both(
+      @Nullable BooleanSupplier one, @Nullable BooleanSupplier other) {
+    if (one == null || other == null) {
+      return one == null ? other : one;
     }
-    return () -> turns.getAsBoolean() && waits.getAsBoolean();
+    return () -> one.getAsBoolean() && other.getAsBoolean();
   }
 
   /** Whether the open batch changes anything. */
@@ -417,7 +422,7 @@ public final class Leader {
 
   public void committed() {
     context.committed();
-    context.cuts.committed();
+    cutter.committed();
     committedOutputs = awaitingCommit;
   }
 

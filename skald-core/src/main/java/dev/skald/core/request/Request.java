@@ -5,6 +5,8 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
+import dev.skald.model.wire.Input;
+import dev.skald.model.wire.Output;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -607,7 +609,23 @@ public sealed interface Request {
   record Cut(int hash, long number) implements OfCut {}
 
   /** Has the shard keep that cut, once its time has come, for the backup with that number. */
-  record Arm(int hash, long number, long cut) implements OfCut {}
+  record Arm(int hash, long number, long cut, @Nullable Window window) implements OfCut {
+    /** The cut's moment lies between these readings of the clock that gave a stamp. */
+    public record Window(long run, long from, long to) {
+      static Window read(Input in) {
+        return new Window(in.varlong(), in.varlong(), in.varlong());
+      }
+
+      Output writeTo(Output out) {
+        return out.varint(run).varint(from).varint(to);
+      }
+    }
+
+    @Override
+    public int format() {
+      return window == null ? Format.oldestWritten() : Format.V7;
+    }
+  }
 
   /**
    * Lets a restored shard make outside calls, and gives {@code {"released", "changed", "end"}} with

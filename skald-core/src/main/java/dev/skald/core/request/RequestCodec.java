@@ -1,6 +1,8 @@
 package dev.skald.core.request;
 
 import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -115,7 +117,11 @@ public final class RequestCodec {
       case Request.ListNeeds r -> listing(Tag.LIST_NEEDS, r, out);
       case Request.Cut r -> out.u8(Tag.CUT.ordinal()).i32(r.hash()).varint(r.number());
       case Request.Arm r ->
-          out.u8(Tag.ARM.ordinal()).i32(r.hash()).varint(r.number()).varint(r.cut());
+          out.u8(Tag.ARM.ordinal())
+              .i32(r.hash())
+              .fields(Fields.NONE.with(Field.CUT_WINDOW, r.window(), (to, own) -> own.writeTo(to)))
+              .varint(r.number())
+              .varint(r.cut());
       case Request.ReleaseCalls r when r.sameCourse() ->
           out.u8(Tag.SAME_COURSE.ordinal()).i32(r.hash()).bool(r.despiteChanges());
       case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
@@ -181,7 +187,11 @@ public final class RequestCodec {
       case LIST_RUNNING -> new Request.ListRunning(in.i32(), in.string(), in.varint());
       case LIST_NEEDS -> new Request.ListNeeds(in.i32(), in.string(), in.varint());
       case CUT -> new Request.Cut(in.i32(), in.varlong());
-      case ARM -> new Request.Arm(in.i32(), in.varlong(), in.varlong());
+      case ARM -> {
+        int hash = in.i32();
+        Request.Arm.Window window = in.fields().get(Field.CUT_WINDOW, Request.Arm.Window::read);
+        yield new Request.Arm(hash, in.varlong(), in.varlong(), window);
+      }
       case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32(), false);
       case SAME_COURSE -> new Request.ReleaseCalls(in.i32(), true, in.bool());
       case END_RECOVERY -> new Request.EndRecovery(in.i32(), in.varint(), in.bool());

@@ -259,6 +259,18 @@ public final class ShardClock {
     return false;
   }
 
+  /** How far apart two clocks certainly are that no third settles, or 0. */
+  long disagreement() {
+    long at = loop.millis();
+    PeerClock newer = lastAsked(null);
+    PeerClock older = lastAsked(newer);
+    if (!newer.bounded() || (older.bounded() && older.askedAt >= at - CEILING_MILLIS)) {
+      return 0;
+    }
+    long own = at + ownAhead;
+    return Math.max(0, Math.max(newer.floor(at) - own, own - newer.ceiling(at)));
+  }
+
   /**
    * Whether so many peers are silent that no other leader could be elected while this one slept.
    */

@@ -137,6 +137,16 @@ public final class ShardTime {
     return stoodStillAt;
   }
 
+  /** As {@link #stoodStillAt}, but as of the last frame. */
+  public long lastFoundStill() {
+    return clock.stoodStillAt();
+  }
+
+  /** How much of the span from {@link #reached} to {@link #now} is a clock's error, at least. */
+  public long disagreement() {
+    return Math.min(clock.disagreement(), now - reached);
+  }
+
   /** A handler has read the time that had this {@link #offset} and this {@link #stoodStillAt}. */
   public void handlerRead(long itsOffset, long itsStoodStillAt) {
     leastOffsetRead = Math.min(leastOffsetRead, itsOffset);

@@ -32,7 +32,14 @@ final class BackupRoutes {
   }
 
   static Request arm(Incoming in) throws Rejection {
-    return new Request.Arm(shard(in), cut(in), number(in.parameter("cut"), LATEST_CUT));
+    Request.Arm.Window window =
+        in.parameter("run").isEmpty()
+            ? null
+            : new Request.Arm.Window(
+                number(in.parameter("run"), Long.MAX_VALUE),
+                number(in.parameter("from"), LATEST_CUT),
+                number(in.parameter("to"), LATEST_CUT));
+    return new Request.Arm(shard(in), cut(in), number(in.parameter("cut"), LATEST_CUT), window);
   }
 
   static Request releaseCalls(Incoming in) throws Rejection {

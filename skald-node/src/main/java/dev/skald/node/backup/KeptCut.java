@@ -151,7 +151,7 @@ public final class KeptCut implements AutoCloseable {
   /** Waits for all shards at once, and notes each cut as soon as it is {@code saved}. */
   private record Watched(Backup.Cluster cluster, Queue<ShardCut> saved) implements Backup.Cluster {
     @Override
-    public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+    public List<Backup.Timed> ask(List<Request.OfCut> requests) throws IOException {
       return cluster.ask(requests);
     }
 

@@ -40,24 +40,38 @@ public final class Peers implements Backup.Cluster, AncestryCheck.Cluster {
   }
 
   @Override
-  public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
-    return submit(List.copyOf(requests), Backup.Reached.class);
+  public List<Backup.Timed> ask(List<Request.OfCut> requests) throws IOException {
+    record Heard(long at, Response response) {}
+    long askedAt = millis();
+    List<CompletableFuture<Heard>> sent = new ArrayList<>();
+    for (Request request : requests) {
+      CompletableFuture<Heard> heard = new CompletableFuture<>();
+      core.submit(List.of(request), all -> heard.complete(new Heard(millis(), all.getFirst())));
+      sent.add(heard);
+    }
+    List<Backup.Timed> answers = new ArrayList<>();
+    for (CompletableFuture<Heard> each : sent) {
+      Heard heard = Attempts.await(each);
+      answers.add(
+          new Backup.Timed(askedAt, heard.at(), read(heard.response(), Backup.Reached.class)));
+    }
+    return answers;
   }
 
   /** Who leads the directory's shard, and its latest cut. */
   Backup.Reached directory() throws IOException {
-    return ask(List.of(new Request.Cut(0, 0))).getFirst();
+    return ask(List.of(new Request.Cut(0, 0))).getFirst().reached();
   }
 
   BuildsView builds() throws IOException {
     Request request = new Request.Cluster("builds", "", Bytes.EMPTY);
-    return submit(List.of(request), BuildsView.class).getFirst();
+    return submit(request, BuildsView.class);
   }
 
   @Override
   public Backup.Founding founding() throws IOException {
     Request request = new Request.Cluster("founding", "", Bytes.EMPTY);
-    return submit(List.of(request), Backup.Founding.class).getFirst();
+    return submit(request, Backup.Founding.class);
   }
 
   @Override
@@ -65,17 +79,17 @@ public final class Peers implements Backup.Cluster, AncestryCheck.Cluster {
     return directory().number();
   }
 
-  private <T> List<T> submit(List<Request> requests, Class<T> type) throws IOException {
+  private <T> T submit(Request request, Class<T> type) throws IOException {
     CompletableFuture<List<Response>> responses = new CompletableFuture<>();
-    core.submit(requests, responses::complete);
-    List<T> answers = new ArrayList<>();
-    for (Response response : Attempts.await(responses)) {
-      if (response.code() != ResultCode.OK) {
-        throw new IOException(Json.tree(response.body()).path("detail").asString(""));
-      }
-      answers.add(Json.read(response.body(), type));
+    core.submit(List.of(request), responses::complete);
+    return read(Attempts.await(responses).getFirst(), type);
+  }
+
+  private static <T> T read(Response response, Class<T> type) throws IOException {
+    if (response.code() != ResultCode.OK) {
+      throw new IOException(Json.tree(response.body()).path("detail").asString(""));
     }
-    return answers;
+    return Json.read(response.body(), type);
   }
 
   @Override

@@ -36,7 +36,8 @@ public record RestorePoint(
   }
 
   /** The latest second that every shard has after that backup. */
-  public static RestorePoint latest(BackupBucket bucket, String backup, Consumer<String> warn)
+  public static RestorePoint latest(
+      BackupBucket bucket, String backup, boolean anyOrder, Consumer<String> warn)
       throws IOException {
     Contents base = bucket.read(backup);
     if (Chains.cutOf(base.cuts()).isEmpty()) {
@@ -49,12 +50,16 @@ public record RestorePoint(
           "the archive goes on to %s for some shards, but %s. What came after is lost."
               .formatted(Instant.ofEpochMilli(survey.chains.furthest()), survey.end()));
     }
-    return survey.pointAt(latest);
+    return survey.pointAt(anyOrder ? latest : survey.inOrderUpTo(latest, warn));
   }
 
   /** That time's second, from the latest of these backups that it does not precede. */
   public static RestorePoint at(
-      BackupBucket bucket, List<String> backups, Instant time, Consumer<String> warn)
+      BackupBucket bucket,
+      List<String> backups,
+      Instant time,
+      boolean anyOrder,
+      Consumer<String> warn)
       throws IOException {
     NavigableMap<Long, String> bases = new TreeMap<>();
     for (String name : backups) {
@@ -85,7 +90,7 @@ public record RestorePoint(
                   survey.end(),
                   next == null ? "" : ". The next that can is " + Instant.ofEpochMilli(next)));
     }
-    return survey.pointAt(cut);
+    return survey.pointAt(anyOrder ? cut : survey.inOrderUpTo(cut, warn));
   }
 
   private static ConfigException refusal(Instant time, String others) {
@@ -151,6 +156,17 @@ public record RestorePoint(
       Chains.End end = chains.firstEnd();
       return "shard %d has no entries after %s"
           .formatted(end.shard(), Instant.ofEpochMilli(end.cut()));
+    }
+
+    long inOrderUpTo(long cut, Consumer<String> warn) {
+      long ordered = chains.inOrderUpTo(cut);
+      if (ordered < cut) {
+        warn.accept(
+            ("the restore stops at %s. A wrong clock or a suspended machine may have put a client's"
+                    + " writes out of order in each later second up to %s. --any-order accepts that.")
+                .formatted(Instant.ofEpochMilli(ordered), Instant.ofEpochMilli(cut)));
+      }
+      return ordered;
     }
 
     RestorePoint pointAt(long cut) {

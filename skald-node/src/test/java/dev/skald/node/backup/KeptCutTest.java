@@ -20,13 +20,15 @@ class KeptCutTest {
     private long armed;
 
     @Override
-    public List<Backup.Reached> ask(List<Request.OfCut> requests) {
+    public List<Backup.Timed> ask(List<Request.OfCut> requests) {
       if (requests.getFirst() instanceof Request.Arm arm) {
         latest = arm.number();
         armed = arm.cut();
       }
-      Backup.Times times = new Backup.Times(0, 0, armed);
-      return List.of(new Backup.Reached(latest, 0, Topology.HASHES, 0, times, List.of()));
+      Backup.Times times = new Backup.Times(0, 0, armed, null);
+      return List.of(
+          new Backup.Timed(
+              0, 0, new Backup.Reached(latest, 0, Topology.HASHES, 0, times, List.of())));
     }
 
     @Override

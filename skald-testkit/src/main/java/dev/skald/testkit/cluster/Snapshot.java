@@ -139,13 +139,15 @@ public final class Snapshot {
     }
 
     @Override
-    public List<Backup.Reached> ask(List<Request.OfCut> requests) throws IOException {
+    public List<Backup.Timed> ask(List<Request.OfCut> requests) throws IOException {
       List<Node> running = cluster.nodes().stream().filter(Node::up).toList();
       if (running.isEmpty()) {
         throw new IOException("No node runs");
       }
       Node node = running.get(random.nextInt(running.size()));
       Map<Integer, Response> responses = new TreeMap<>();
+      long askedAt = millis();
+      long[] heardAt = new long[requests.size()];
       for (int i = 0; i < requests.size(); i++) {
         int place = i;
         List<Request> alone = List.of(requests.get(i));
@@ -153,15 +155,22 @@ public final class Snapshot {
             .time()
             .afterMillis(
                 random.nextInt(8),
-                () -> node.submit(alone, answer -> responses.put(place, answer.getFirst())));
+                () ->
+                    node.submit(
+                        alone,
+                        answer -> {
+                          heardAt[place] = millis();
+                          responses.put(place, answer.getFirst());
+                        }));
       }
       cluster.time().runUntil(() -> responses.size() == requests.size(), Integer.MAX_VALUE);
-      List<Backup.Reached> answers = new ArrayList<>();
+      List<Backup.Timed> answers = new ArrayList<>();
       for (Response response : responses.values()) {
         if (!response.code().succeeded()) {
           throw new IOException(node + " answered " + response.status());
         }
-        answers.add(Json.read(response.body(), Backup.Reached.class));
+        Backup.Reached reached = Json.read(response.body(), Backup.Reached.class);
+        answers.add(new Backup.Timed(askedAt, heardAt[answers.size()], reached));
       }
       return answers;
     }

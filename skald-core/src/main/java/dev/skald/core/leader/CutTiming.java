@@ -1,0 +1,139 @@
+package dev.skald.core.leader;
+
+import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.CutDoubt;
+import dev.skald.core.context.Context;
+import dev.skald.core.request.Request;
+import dev.skald.model.wire.Format;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps clients' writes in order across a cut. There must be one moment before which every shard
+ * ran its last turn of the cut, and after which each gave its first later answer. The shard's
+ * clocks place that moment, and so does a backup's {@link Request.Arm.Window window}, which needs
+ * no wall clock. If neither can, the cut is {@linkplain CutDoubt in doubt}, and nothing waits for
+ * it. See journal/timed-cut.md.
+ */
+final class CutTiming {
+  /** Answers wait out any delay of the network, but no more than this of a clock's error. */
+  private static final long MOST_ERROR_MILLIS = 70;
+
+  /** A leader that starts over may have dropped the batch that recorded a suspension. */
+  private static final long RECENT_MILLIS = 1000;
+
+  private final Context context;
+  private final long startedAt;
+  private CutDoubt doubt;
+  private long noticedStillAt;
+
+  /** Names this leader's monotonic clock since it last stood still, or is 0 until it is asked. */
+  private long run;
+
+  private Request.Arm.@Nullable Window window;
+
+  CutTiming(Context context) {
+    this.context = context;
+    startedAt = context.loop.millis();
+    noticedStillAt = startedAt - RECENT_MILLIS;
+    doubt = CutDoubt.in(context.rows);
+    var unused = awaitClocks(0); // The last leader may have been waiting.
+  }
+
+  private long millis() {
+    return context.loop.millis() - startedAt;
+  }
+
+  /** Null in format 6. */
+  Backup.@Nullable Stamp stamp() {
+    noticeSuspension();
+    if (!context.rows.writes(Format.V7)) {
+      return null;
+    }
+    run = run != 0 ? run : context.loop.random().nextLong(1, 1L << 52);
+    return new Backup.Stamp(run, millis());
+  }
+
+  /** Takes the window of a backup's cut, unless it is by another leader's clock. */
+  void arm(Request.Arm.@Nullable Window given) {
+    window = given != null && given.run() == run ? given : null;
+  }
+
+  /** Whether the backup's cut has come. Call it after {@link #time}. */
+  boolean isDue(long cut, long time) {
+    return window != null ? millis() >= window.from() : time >= cut;
+  }
+
+  /**
+   * The time to cut by, before turns run. Clocks that differ give the earlier, since an early cut
+   * would spread to every shard, and make each wait.
+   */
+  long time() {
+    noticeSuspension();
+    if (clocksAgree()) {
+      return context.now();
+    }
+    if (!context.time.awaitsPeers()) {
+      doubtNextCut();
+    }
+    return context.time.reached();
+  }
+
+  private boolean clocksAgree() {
+    return context.time.certain() && context.time.disagreement() <= MOST_ERROR_MILLIS;
+  }
+
+  /** Turns may have run after the cut's time, while both clocks of this machine were behind. */
+  void noticeSuspension() {
+    long stillAt = context.time.lastFoundStill();
+    if (stillAt > noticedStillAt) {
+      noticedStillAt = stillAt;
+      run = 0;
+      window = null;
+      doubtNextCut();
+    }
+  }
+
+  /** Ask it once a peer has answered, since only that shows a suspension during the last batch. */
+  BooleanSupplier checkOfLastTurns() {
+    noticeSuspension();
+    long known = noticedStillAt;
+    return () -> context.time.lastFoundStill() <= known;
+  }
+
+  private void doubtNextCut() {
+    if (!doubt.goesOn()) {
+      record(new CutDoubt(doubt.cut(), true));
+    }
+  }
+
+  private void record(CutDoubt next) {
+    doubt = next;
+    if (context.rows.writes(Format.V7)) {
+      context.rows.put(CutDoubt.KEY, next);
+    }
+  }
+
+  /** Begins the wait after the cut that is being sealed, and says whether order is kept. */
+  boolean sealing(boolean forBackup) {
+    noticeSuspension();
+    Request.Arm.Window own = forBackup ? window : null;
+    long left = own == null ? 0 : Math.max(0, own.to() - millis());
+    if (own != null) {
+      context.cutWait.awaitMillis(left);
+      window = null;
+    }
+    boolean byClocks = awaitClocks(left) && !doubt.goesOn();
+    if (!byClocks) {
+      record(new CutDoubt(context.cuts.latest(), !clocksAgree()));
+    }
+    return byClocks || own != null;
+  }
+
+  /** Does nothing, and gives false, if the latest cut will still be well ahead after so long. */
+  private boolean awaitClocks(long afterMillis) {
+    long cut = context.cuts.latest();
+    long time = clocksAgree() ? context.now() : context.time.reached();
+    return cut - time <= afterMillis + MOST_ERROR_MILLIS && context.cutWait.awaitTime(cut);
+  }
+}
