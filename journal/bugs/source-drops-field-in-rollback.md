@@ -1,19 +1,22 @@
-# The feed gives a state without its added field while an older build leads
+# The feed gave states without a field that only another build had
 
-**Found by** an independent tester, on real nodes.
+An independent tester (a model) added `points` to a wallet, rolled that deploy back, made a deposit and deployed it again. Skald kept the points throughout.
+But the Kafka source had read the deposit while the old build led, so the topic's last state lacked them for good. An old leader in an ordinary roll did the same.
 
-**Harm.** A wrong answer that lasts. The Kafka source writes the incomplete state once and moves on, so a store that is filled from the topic lacks the field until the object next changes. Nothing fails.
+**Cause.** The feed showed a state through the leading build's class, as a read does. A read can be repeated, but a follower gets each entry once.
 
-**Promise.** `docs/values.md`: an older build "never loses such a field". `docs/finding.md`: `addToFeed` "adds the new `state` to each entry that changed it", or "an `error` if this build can't read the state". `docs/upgrades.md` says that adding a field to a state's own record needs nothing, and can be rolled back.
+**Fix.** A state's own fields that this build lacks are added as they are stored. If the unknown field lies deeper, the feed gives 429 until a build that
+has it leads, as it does for a state of a later version. That object's turns wait for the same build.
 
-**Trigger.** A build adds `points` to a wallet, and a wallet earns 50. `skald upgrade` rolls back, the wallet takes a deposit, and the build is deployed again.
+| option | why not |
+| --- | --- |
+| Always wait | The old build keeps such a field at every write, so a rollback that stands would stop the feed for good. |
+| 410 once the newer build returns | An ordinary roll would then make followers export again. |
+| Mark the entry as partial | A follower that ignores the mark still keeps a wrong state. |
 
-**Seen.** The wallet had `{"points": 50, "balance": 505}`, and its last state in the topic was `{"balance": 505}`, in 2 runs of 2. With the deposit after the second deploy, the two agreed (one run).
+**Cost.** The old build can't know that the new one hides a field, and shows it. An object's feed needs the scope `journal`, which already shows messages'
+bodies in their stored form.
 
-**Cause,** read. The stored state keeps the field. `ObjectReader.describeChange` shows it through the leader's own class, with `model.show(model.read(...))`, which leaves out what that class lacks and sets no `error`. It makes the feed wait only for a later migration. The `typeHash` does not tell either.
+**Left.** Fields that an `Unknown` component carries are still not shown.
 
-**Siblings,** read. A follower that is behind loses the field from entries that the newer build wrote, too. So can one in a forward roll, if an old node takes over a shard. Reads, watches, indexes' rows and `skald export` show the same short state, and a newer Java client then fills the field with its `@Added` value.
-
-**Test.** `checks/finds/source-drops-field-in-rollback`.
-
-**Open.**
+**Test.** `FeedTest.aBuildThatLacksAStatesFieldStillGivesItToAFollower`.

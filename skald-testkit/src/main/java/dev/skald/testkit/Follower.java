@@ -34,7 +34,7 @@ public final class Follower<T> {
         reader,
         json -> {
           if (json.has("error")) {
-            throw new AssertionError("The feed has a state that this build can't read: " + json);
+            throw new AssertionError("The feed can't give a state: " + json);
           }
           return new Change<>(
               json.path("object").asString(),

@@ -11,8 +11,11 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Step;
 import dev.skald.api.Turn;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** States and outcomes in the feed of changes. */
 class FeedTest {
@@ -117,6 +120,45 @@ class FeedTest {
     sim.send(new Till.Add(7), "a");
 
     assertThat(lines(tills)).containsExactly("applied", "applied 6", "deleted", "applied 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeThatABuildRecordedNoStateForHasAnError(boolean redeployed) throws Refusal {
+    Sim sim = Sim.of(FULL);
+    sim.advance(Duration.ofSeconds(5));
+    var tills = sim.follow(Till.class);
+    sim.upgrade(PLAIN);
+    sim.send(new Till.Add(5), "a");
+    if (redeployed) {
+      sim.upgrade(FULL);
+    }
+
+    assertThatThrownBy(tills::poll).hasMessageContaining("recorded no state");
+  }
+
+  record Loyal(long total, long points) {
+    @Exposed
+    record Add(long amount) implements Event<Loyal> {
+      @Override
+      public Loyal apply(Loyal till, Turn<Loyal> turn) {
+        return new Loyal(till.total + amount, till.points + 1);
+      }
+    }
+  }
+
+  @Test
+  void aBuildThatLacksAStatesFieldStillGivesItToAFollower() throws Refusal {
+    App loyal = App.named("tills").object("till", new Loyal(0, 0)).addToFeed("till");
+    Sim sim = Sim.of(loyal);
+    var tills = sim.follow(Loyal.class);
+    sim.send(new Loyal.Add(5), "a");
+    sim.forceDeploy(FULL).finish();
+    sim.send(new Till.Add(1), "a");
+
+    assertThat(tills.poll())
+        .map(change -> change.state().orElseThrow())
+        .containsExactly(new Loyal(5, 1), new Loyal(6, 1));
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,7 @@ class UnsteadyPlansTest {
                             return open ? List.of(new Inbox.Mail().to(customer)) : List.of();
                           });
               plan.awaitSignalOrContinue("receipt", String.class, Duration.ofSeconds(4));
-              return mailed.map(List::size);
+              return mailed.map(results -> Collections.frequency(results, null));
             });
     Sim sim = Sim.of(app(campaign));
     SagaRun<Integer> run = sim.start(campaign, "c", "ann");

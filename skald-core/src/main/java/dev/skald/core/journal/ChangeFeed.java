@@ -43,7 +43,10 @@ public final class ChangeFeed {
     private final Address owner;
     private final StoredEntry stored;
 
-    private Change(Address owner, StoredEntry stored) {
+    private final boolean withStates;
+
+    private Change(Address owner, StoredEntry stored, boolean withStates) {
+      this.withStates = withStates;
       this.owner = owner;
       this.stored = stored;
     }
@@ -56,6 +59,15 @@ public final class ChangeFeed {
       return stored.sealedState();
     }
 
+    /** Whether it left a state that its reader expects, under a build that recorded none. */
+    public boolean lacksState() {
+      if (!withStates || stored.sealedState() != null) {
+        return false;
+      }
+      Entry.Verdict outcome = stored.entry().outcome();
+      return outcome == Entry.Verdict.APPLIED || outcome == Entry.Verdict.UNDONE;
+    }
+
     /** Adds the fields of its journal entry. */
     public JsonObject describe(JsonObject json) {
       return stored.describe(json);
@@ -65,6 +77,11 @@ public final class ChangeFeed {
   /** Makes what a reader sees of a change. */
   public interface View {
     JsonObject of(Change change) throws Failure;
+
+    /** Whether this build adds states to the type's entries. */
+    default boolean hasStates(String type) {
+      return false;
+    }
 
     /** The time that the reader sees on it, and so may begin at. */
     default long timeOf(Change change) {
@@ -113,7 +130,16 @@ public final class ChangeFeed {
     List<String> next = new ArrayList<>();
     next.add(
         new FeedCursor(
-                cursor.from(), end, batch, page.within, time, unreadKept, history, mark, page.since)
+                cursor.from(),
+                end,
+                batch,
+                page.within,
+                time,
+                unreadKept,
+                history,
+                mark,
+                page.since,
+                page.withStates && context.rows.writes(Format.V7))
             .encode());
     if (end < cursor.to()) { // The shard has split, and the upper half needs a cursor of its own.
       next.add(asked.startingAt(end).encode());
@@ -134,6 +160,7 @@ public final class ChangeFeed {
   private final class Page {
     final List<JsonObject> entries = new ArrayList<>();
     final List<Integer> retentions = journal.retentionsInUse();
+    final boolean withStates;
     long within;
     long time;
     long since;
@@ -157,6 +184,7 @@ public final class ChangeFeed {
       this.end = end;
       this.view = view;
       from = cursor.from();
+      withStates = cursor.withStates() || view.hasStates(type);
       since = cursor.since();
       boolean starting = cursor.batch() == FeedCursor.NOW;
       within = starting ? 0 : cursor.within();
@@ -204,7 +232,7 @@ public final class ChangeFeed {
       if (object.hash() < from || object.hash() >= end) {
         return true;
       }
-      Change change = new Change(object, stored);
+      Change change = new Change(object, stored, withStates);
       if (since != 0 && view.timeOf(change) < since) {
         return true;
       }
@@ -249,7 +277,16 @@ public final class ChangeFeed {
     long time = Math.min(cursor.since(), context.passed());
     long mark = journal.provenance.markBefore(batch);
     return new FeedCursor(
-        cursor.from(), cursor.to(), batch, 0, time, kept, history, mark, cursor.since());
+        cursor.from(),
+        cursor.to(),
+        batch,
+        0,
+        time,
+        kept,
+        history,
+        mark,
+        cursor.since(),
+        cursor.withStates());
   }
 
   public static FeedCursor decode(String text) throws Failure {

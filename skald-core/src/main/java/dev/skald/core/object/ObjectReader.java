@@ -20,6 +20,7 @@ import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
+import dev.skald.model.value.UnknownFields;
 import dev.skald.model.wire.Input;
 import java.time.Duration;
 import java.util.HashMap;
@@ -137,7 +138,19 @@ public final class ObjectReader implements Owners {
 
   public Response changes(Search.Changes search, String cursor, int limit) throws Failure {
     Duration retention = model(search.type()).journalRetention(context.settings.retention());
-    return feed.page(search.type(), retention, cursor, limit, this::describeChange);
+    return feed.page(search.type(), retention, cursor, limit, new ChangeView());
+  }
+
+  private final class ChangeView implements ChangeFeed.View {
+    @Override
+    public JsonObject of(ChangeFeed.Change change) throws Failure {
+      return describeChange(change);
+    }
+
+    @Override
+    public boolean hasStates(String type) {
+      return context.catalog.isInFeed(type);
+    }
   }
 
   private JsonObject describeChange(ChangeFeed.Change change) throws Failure {
@@ -145,7 +158,11 @@ public final class ObjectReader implements Owners {
     JsonObject json = change.describe(new JsonObject().text("object", object.key()));
     Input sealed = change.sealedState();
     if (sealed == null) {
-      return json;
+      return change.lacksState()
+          ? json.text(
+              "error",
+              "a build without addToFeed made this change, and recorded no state; read the object")
+          : json;
     }
     byte[] state = seals.open(ObjectRow.load(context.rows, object), sealed);
     if (state == null) {
@@ -158,7 +175,7 @@ public final class ObjectReader implements Owners {
           "the feed's next state of " + object.type() + " needs a later build");
     }
     try {
-      return json.json("state", show(model, object, version, state))
+      return json.json("state", showWhole(model, object, version, state))
           .text("typeHash", typeHash(model));
     } catch (Failure unreadable) {
       if (unreadable.code().isTransient()) {
@@ -166,6 +183,21 @@ public final class ObjectReader implements Owners {
       }
       return json.text("error", unreadable.reason());
     }
+  }
+
+  /**
+   * A follower gets each state once, so it also gets the fields that only another build has, as
+   * they are stored. Its scope shows it stored forms anyway. If they lie deeper, it must wait.
+   */
+  private byte[] showWhole(ObjectModel model, Address object, int version, byte[] state)
+      throws Failure {
+    UnknownFields unknown = new UnknownFields();
+    byte[] known = context.user.show(object, () -> model.show(model.read(version, state, unknown)));
+    if (unknown.anyLost()) {
+      throw Failure.duringDeploy(
+          "the feed's next state of " + object.type() + " has a field that needs another build");
+    }
+    return unknown.addKeptTo(known);
   }
 
   /** For every type, how far overdue its oldest schedule is, if that is at the queue's front. */

@@ -21,6 +21,7 @@ import dev.skald.model.wire.Output;
  * @param mark that of the leadership which wrote the last batch read or begun, or 0 if it recorded
  *     none
  * @param since entries that are dated before this are passed over, until one has been read. Or 0.
+ * @param withStates whether a build that adds states to the feed has served its reader
  */
 public record FeedCursor(
     int from,
@@ -31,7 +32,8 @@ public record FeedCursor(
     long retentionMillis,
     long history,
     long mark,
-    long since) {
+    long since,
+    boolean withStates) {
   /** Stands for whichever batch is being filled, or with {@link #since}, for that time's. */
   public static final long NOW = 0;
 
@@ -41,7 +43,7 @@ public record FeedCursor(
 
   /** At that time in epoch milliseconds, or with 0, at the present. */
   public static FeedCursor at(int from, int to, long since) {
-    return new FeedCursor(from, to, NOW, 0, 0, 0, 0, 0, since);
+    return new FeedCursor(from, to, NOW, 0, 0, 0, 0, 0, since, false);
   }
 
   /** Throws MalformedException unless {@link #encode} could have given this. */
@@ -59,7 +61,8 @@ public record FeedCursor(
             in.varlong(),
             in.i64(),
             in.remaining() > 0 ? in.i64() : 0,
-            since);
+            since,
+            fields.has(Field.FEED_STATES));
     if (in.remaining() > 0
         || cursor.from >= cursor.to
         || cursor.to > Topology.HASHES
@@ -72,7 +75,11 @@ public record FeedCursor(
   public String encode() {
     Output out =
         new Output(32)
-            .fields(Fields.NONE.with(Field.FEED_WITHIN, within).with(Field.FEED_SINCE, since));
+            .fields(
+                Fields.NONE
+                    .with(Field.FEED_WITHIN, within)
+                    .with(Field.FEED_STATES, withStates)
+                    .with(Field.FEED_SINCE, since));
     out.varint(from).varint(to).varint(batch).varint(time);
     out.varint(retentionMillis).i64(history);
     return Cursors.encode((mark == 0 ? out : out.i64(mark)).toBytes());
@@ -80,6 +87,7 @@ public record FeedCursor(
 
   /** The same place, for the hashes from {@code hash} on. */
   public FeedCursor startingAt(int hash) {
-    return new FeedCursor(hash, to, batch, within, time, retentionMillis, history, mark, since);
+    return new FeedCursor(
+        hash, to, batch, within, time, retentionMillis, history, mark, since, withStates);
   }
 }

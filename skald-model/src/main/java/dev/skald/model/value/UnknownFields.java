@@ -1,5 +1,7 @@
 package dev.skald.model.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.jspecify.annotations.Nullable;
 
 /** What one turn has read, from its state and its collections, that this build has no field for. */
@@ -14,6 +16,19 @@ public final class UnknownFields {
   /** Notes something that has nowhere to be kept, unless {@code what} is null. */
   void lose(@Nullable String what) {
     lost = lost == null ? what : lost;
+  }
+
+  public boolean anyLost() {
+    return lost != null;
+  }
+
+  /** Gives the JSON object that shows the state, with the fields that were kept at its end. */
+  public byte[] addKeptTo(byte[] shown) {
+    if (kept.isEmpty() || shown[0] != '{') {
+      return shown;
+    }
+    String open = new String(shown, 0, shown.length - 1, UTF_8);
+    return (open + (open.length() > 1 ? "," : "") + kept + "}").getBytes(UTF_8);
   }
 
   /** Stops a turn from writing if that could erase something. */

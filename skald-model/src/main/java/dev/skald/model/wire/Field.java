@@ -39,6 +39,9 @@ public enum Field {
   /** On a feed's cursor: how many of its type's entries in its batch have been read. Format 7. */
   FEED_WITHIN(62),
 
+  /** On a feed's cursor, with no value: its reader has been offered states. Format 7. */
+  FEED_STATES(63),
+
   // 80 to 99: replication, channels and the directory.
 
   /** On a node, with no value: it is a router. */

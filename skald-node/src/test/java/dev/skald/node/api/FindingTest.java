@@ -418,7 +418,8 @@ class FindingTest {
                 at.retentionMillis(),
                 at.history(),
                 0,
-                0)
+                0,
+                false)
             .encode();
     addOneByOne("early", 20);
     cluster.time().runFor(120_000); // They are checkpointed.
