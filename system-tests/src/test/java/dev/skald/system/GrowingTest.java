@@ -85,6 +85,26 @@ class GrowingTest {
     }
   }
 
+  @Test
+  @Timeout(480)
+  void aRepeatFinishesTheNodeThatAnUnfinishedRunAdded(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    Path dir = folder.resolve("cluster");
+    try (RealCluster cluster = RealCluster.up(dir, "--shards", 2)) {
+      // The run lists the node and writes its folder, and then can't start it.
+      Path log = Files.createDirectories(dir.resolve("n4/node.log"));
+      assertThat(Cli.run("add-node", "--dir", dir).exit()).isNotZero();
+      Files.delete(log);
+
+      assertThat(Cli.succeed("add-node", "--dir", dir).out()).contains("had added n4");
+
+      assertThat(Cli.succeed("nodes", "--dir", cluster.dir()).out())
+          .containsPattern("n4 +active")
+          .doesNotContain("n5");
+      assertThat(Cli.succeed("add-node", "--no-start", "--dir", dir).out()).contains("n5");
+    }
+  }
+
   private static void awaitNodes(RealCluster cluster, String text) throws InterruptedException {
     while (!Cli.run("nodes", "--dir", cluster.dir()).out().contains(text)) {
       Thread.sleep(200);

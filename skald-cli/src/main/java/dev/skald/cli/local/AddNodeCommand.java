@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,13 +76,14 @@ public final class AddNodeCommand extends FolderCommand {
         throw new ConfigException("Give --host if, and only if, the cluster was made with --hosts");
       }
       directory.requireSupportedFormat();
+      List<Overview.Node> listed = directory.list().nodes();
+      List<ClusterFile.Node> added = new ArrayList<>(resume(cluster, listed));
       if (!router && !noRouters) {
-        requireRouters(directory.list().nodes());
+        requireRouters(listed, count - added.size());
       }
       NodeSetup setup =
           new NodeSetup(Path.of(cluster.dir()), Path.of(cluster.modelFor(router).config()));
-      List<ClusterFile.Node> added = new ArrayList<>();
-      for (int i = 0; i < count; i++) {
+      while (added.size() < count) {
         ClusterFile before = cluster;
         // A revocation either comes before the tokens are copied, or finds the new node listed.
         TokenLock.holding(
@@ -101,8 +103,41 @@ public final class AddNodeCommand extends FolderCommand {
         local.start(added, timeoutOption.timeout());
         awaitJoined(added, directory);
       }
+      UnfinishedAddition.end(dir);
       say("Follow the rebalancing with: skald nodes --dir " + dir);
     }
+  }
+
+  /**
+   * Gives the nodes that an unfinished run with these options has added, or else notes this run.
+   */
+  private List<ClusterFile.Node> resume(ClusterFile cluster, List<Overview.Node> listed)
+      throws IOException {
+    List<String> options =
+        Stream.<@Nullable Object>of(count, host, machine, zone, rack, router)
+            .map(option -> Objects.toString(option, ""))
+            .toList();
+    UnfinishedAddition earlier = UnfinishedAddition.in(dir);
+    List<String> names =
+        listed.stream()
+            .filter(node -> earlier != null && node.id() >= earlier.firstId())
+            .filter(node -> node.state().equals("joining") || node.state().equals("active"))
+            .map(Overview.Node::name)
+            .toList();
+    List<ClusterFile.Node> added =
+        cluster.nodes().stream().filter(node -> names.contains(node.name())).toList();
+    if (earlier != null && earlier.options().equals(options) && !added.isEmpty()) {
+      say("Finishing an earlier run, which had added " + String.join(", ", names) + ".");
+      return added;
+    }
+    if (!added.isEmpty()) {
+      warn("An unfinished run with other options added " + String.join(", ", names) + ".");
+    }
+    // The last node may have been listed by a run that ended before it wrote the folder.
+    boolean lastIsWritten =
+        cluster.nodes().stream().anyMatch(node -> node.name().equals(listed.getLast().name()));
+    new UnfinishedAddition(options, listed.size() - (lastIsWritten ? 0 : 1)).leaveIn(dir);
+    return List.of();
   }
 
   /** A node is healthy a moment before the directory counts it, and a drain needs the latter. */
@@ -120,10 +155,10 @@ public final class AddNodeCommand extends FolderCommand {
   }
 
   /** A cluster that is that large already may only be replacing a node, which must not wait. */
-  private void requireRouters(List<Overview.Node> listed) {
+  private void requireRouters(List<Overview.Node> listed, int more) {
     List<Overview.Node> nodes =
         listed.stream().filter(node -> !node.state().equals("removed")).toList();
-    if (nodes.size() + count <= ClusterOptions.MOST_WITHOUT_ROUTERS
+    if (nodes.size() + more <= ClusterOptions.MOST_WITHOUT_ROUTERS
         || nodes.stream().anyMatch(Overview.Node::router)) {
       return;
     }

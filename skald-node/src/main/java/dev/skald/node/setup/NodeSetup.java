@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +52,7 @@ public final class NodeSetup {
   private final Authority authority;
   private final NodeConfig model;
   private final ObjectNode settings;
+  private final Map<String, String> addresses = new HashMap<>();
 
   /** {@code root} is the cluster's folder, and {@code modelFile} a node's configuration. */
   public NodeSetup(Path root, Path modelFile) throws IOException {
@@ -246,6 +248,25 @@ public final class NodeSetup {
     return settings.path("http").path("tlsByProxy").asBoolean(false);
   }
 
+  /**
+   * The directory knows only the addresses with which a node was listed. An operator changes them
+   * in the files, so this goes by the node's own, or else by the model.
+   */
+  private String addressesOf(Overview.Node node) {
+    String lines = "peer = \"%s\"\nhttp = \"%s\"\n";
+    NodeConfig source = model;
+    try {
+      source = NodeConfig.load(root.resolve(node.name()).resolve(ClusterSetup.CONFIG));
+    } catch (ConfigException lost) {
+      // The node is new, or has gone.
+    }
+    return source.nodes().stream()
+        .filter(member -> member.name().equals(node.name()))
+        .map(member -> lines.formatted(member.peer(), member.http()))
+        .findFirst()
+        .orElseGet(() -> lines.formatted(node.peer(), node.http()));
+  }
+
   private String text(List<Overview.Node> nodes) throws IOException {
     Overview.Node added = nodes.getLast();
     ObjectNode top = settings.deepCopy().remove(OWN);
@@ -264,9 +285,8 @@ public final class NodeSetup {
       text.append("\n[http]\n").append(TomlMapper.shared().writeValueAsString(http));
     }
     for (Overview.Node node : nodes) {
-      text.append(
-          "\n[[nodes]]\nname = \"%s\"\npeer = \"%s\"\nhttp = \"%s\"\n"
-              .formatted(node.name(), node.peer(), node.http()));
+      text.append("\n[[nodes]]\nname = \"%s\"\n".formatted(node.name()));
+      text.append(addresses.computeIfAbsent(node.name(), name -> addressesOf(node)));
       if (node.router()) {
         text.append(ClusterSetup.ROUTER);
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.skald.core.directory.Overview;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.security.CertificateWatch;
 import dev.skald.node.security.NodeName;
@@ -18,6 +19,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -155,6 +157,26 @@ class ClusterSetupTest {
       assertThatThrownBy(() -> new NodeSetup(dir, file)).hasMessageContaining("another");
     }
     assertThat(dir.resolve("n1/node.crt")).hasContent(certificate);
+  }
+
+  @Test
+  void anAddedNodeGetsItsPeersPresentAddresses() throws IOException {
+    ClusterSetup.onLoopback(3, 9000).write(dir);
+    Path moved = ClusterSetup.configFile(dir, 1);
+    Files.writeString(moved, Files.readString(moved).replace(":9021", ":9025"));
+    List<Overview.Node> listed = new ArrayList<>();
+    for (int id = 0; id < 4; id++) {
+      String address = "127.0.0.1:90" + (id + 1);
+      listed.add(
+          Overview.Node.joining(
+              id, "n" + (id + 1), address + "1", "http://" + address + "0", "m", "", "", false));
+    }
+
+    Path added = new NodeSetup(dir, ClusterSetup.configFile(dir, 0)).write(listed).config();
+
+    assertThat(NodeConfig.load(added).nodes())
+        .extracting(member -> member.peer().port())
+        .containsExactly(9011, 9025, 9031, 9041);
   }
 
   @Test
