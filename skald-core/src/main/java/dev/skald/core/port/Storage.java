@@ -32,6 +32,9 @@ public interface Storage {
   /** Says that the node holds all that it should. A crash soon afterwards may undo that. */
   void refilled();
 
+  /** Whether the disk may lack the room for the log to go on. It asks the file system. */
+  boolean full();
+
   /** Closes and deletes an open store, once its work is done. It may be opened after that. */
   void dropStore(int shard, Loop loop, Runnable done);
 

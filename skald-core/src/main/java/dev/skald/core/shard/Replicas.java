@@ -4,12 +4,10 @@ import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.environment.Environment;
-import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Storage;
 import dev.skald.core.reconfiguration.SplitChild;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +39,7 @@ final class Replicas {
 
   private final ChildBootstrap childBootstrap;
   private final Map<Integer, ShardSupervisor> byId = new TreeMap<>();
-  private final Set<Integer> dropping = new HashSet<>();
+  private final Map<Integer, Deletion> dropping = new TreeMap<>();
   private final Map<Integer, Long> assumedLostAt = new TreeMap<>();
   private List<ShardSupervisor> all = List.of();
 
@@ -91,7 +89,9 @@ final class Replicas {
   private void follow(ShardSpec spec) {
     ShardSupervisor supervisor = byId.get(spec.id());
     if (supervisor == null) {
-      if (spec.isOn(env.node()) && !dropping.contains(spec.id()) && !childBootstrap.expects(spec)) {
+      if (spec.isOn(env.node())
+          && !dropping.containsKey(spec.id())
+          && !childBootstrap.expects(spec)) {
         open(spec);
       } else if (!spec.isOn(env.node()) && childBootstrap.ready(spec.id())) {
         drop(spec.id());
@@ -111,7 +111,7 @@ final class Replicas {
       supervisor.invited();
     } else if (ownsSlot.test(spec.slot())
         && !childBootstrap.busy(spec.id())
-        && !dropping.contains(spec.id())
+        && !dropping.containsKey(spec.id())
         && !env.topology().shardOf(spec.id()).isOn(env.node())
         && !saved.get().shardOf(spec.id()).isOn(env.node())) {
       if (storage.openLog(spec.id(), loop).lastIndex() > 0
@@ -131,6 +131,7 @@ final class Replicas {
 
   /** Drops the copies for moves that were given up, or that ended while the node was down. */
   void tidy() {
+    List.copyOf(dropping.values()).forEach(Deletion::advance);
     if (mapTrusted) {
       List.copyOf(unclaimed).forEach(this::dropIfElsewhere);
     }
@@ -188,7 +189,7 @@ final class Replicas {
   boolean vacate(int shard) {
     ShardSupervisor supervisor = byId.get(shard);
     boolean empty =
-        !dropping.contains(shard)
+        !dropping.containsKey(shard)
             && storage.openStore(shard, loop).position().index() == 0
             && (supervisor == null || supervisor.test(open -> !open.replica().installing()));
     if (empty) {
@@ -214,30 +215,15 @@ final class Replicas {
     close(shard);
     childBootstrap.forget(shard);
     unclaimed.remove(shard);
-    if (!dropping.add(shard)) {
-      return;
+    if (!dropping.containsKey(shard)) {
+      Deletion deletion = new Deletion(shard, loop, storage, () -> deleted(shard));
+      dropping.put(shard, deletion);
+      deletion.begin();
     }
-    // The log goes first, or a crash could leave it looking as if it had lost its store.
-    Log log = storage.openLog(shard, loop);
-    log.clear(0);
-    log.setRebuilding(false);
-    log.onSynced(
-        () -> {
-          if (log.synced() >= log.written()) {
-            log.onSynced(() -> {});
-            dropStore(shard);
-          }
-        });
   }
 
-  private void dropStore(int shard) {
-    storage.openStore(shard, loop);
-    storage.dropStore(
-        shard,
-        loop,
-        () -> {
-          dropping.remove(shard);
-          follow();
-        });
+  private void deleted(int shard) {
+    dropping.remove(shard);
+    follow();
   }
 }

@@ -65,8 +65,8 @@ public final class NodeStorage implements Storage, AutoCloseable {
     }
     refilling = folder.has(folder.refilling());
     threads = new StorageThreads(fatal);
-    files = new WholeFiles(folder, threads);
     reserve = new Reserve(folder.reserve());
+    files = new WholeFiles(folder, threads, reserve);
     RocksLibrary.loadSoon(folder.scratch());
     try {
       log =
@@ -211,6 +211,11 @@ public final class NodeStorage implements Storage, AutoCloseable {
   public void refilled() {
     refilling = false;
     files.delete(folder.refilling());
+  }
+
+  @Override
+  public boolean full() {
+    return reserve.diskIsFull();
   }
 
   @Override

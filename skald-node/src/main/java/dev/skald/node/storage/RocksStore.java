@@ -50,6 +50,7 @@ final class RocksStore implements Store {
 
   private volatile Position reported;
   private volatile @Nullable String trouble;
+  private volatile boolean dropped;
 
   RocksStore(
       StoreFolder folder,
@@ -240,6 +241,7 @@ final class RocksStore implements Store {
 
   /** Closes the store and deletes its files. {@code done} runs on the store's own thread. */
   void drop(Runnable done) {
+    dropped = true;
     worker.execute(
         () -> {
           close();
@@ -284,7 +286,7 @@ final class RocksStore implements Store {
     }
   }
 
-  /** Tries until the work succeeds, and gives up only for damage or at shutdown. */
+  /** Tries until the work succeeds, and gives up only for damage, a drop or shutdown. */
   private boolean persist(Reserve.Work work) {
     for (long wait = FIRST_RETRY_MILLIS; ; wait = Math.min(2 * wait, LONGEST_RETRY_MILLIS)) {
       try {
@@ -304,7 +306,7 @@ final class RocksStore implements Store {
         }
         trouble = "the store can't be written: " + e.getMessage();
         live.reopenIfStuck();
-        if (!threads.pause(wait)) {
+        if (dropped || !threads.pause(wait)) {
           return false;
         }
       }

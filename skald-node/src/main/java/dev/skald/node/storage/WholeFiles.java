@@ -2,12 +2,14 @@ package dev.skald.node.storage;
 
 import dev.skald.node.storage.folder.DataFolder;
 import dev.skald.node.storage.folder.Folders;
+import dev.skald.node.storage.folder.Reserve;
 import dev.skald.node.storage.folder.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,9 +23,11 @@ final class WholeFiles {
 
   private final DataFolder folder;
   private final StorageThreads threads;
+  private final Reserve reserve;
   private final Executor writer;
 
-  WholeFiles(DataFolder folder, StorageThreads threads) {
+  WholeFiles(DataFolder folder, StorageThreads threads, Reserve reserve) {
+    this.reserve = reserve;
     this.folder = folder;
     this.threads = threads;
     writer = threads.pool("map", 1);
@@ -68,15 +72,23 @@ final class WholeFiles {
         });
   }
 
-  private static boolean write(Path path, byte[] bytes, boolean report) {
+  private static void replace(Path path, byte[] bytes) throws IOException {
     Path draft = path.resolveSibling(path.getFileName() + ".new");
+    Files.write(draft, bytes);
+    Folders.sync(draft);
+    Folders.move(draft, path);
+  }
+
+  private boolean write(Path path, byte[] bytes, boolean first) {
     try {
-      Files.write(draft, bytes);
-      Folders.sync(draft);
-      Folders.move(draft, path);
+      if (!first && reserve.diskIsFull()) {
+        reserve.lend(() -> replace(path, bytes));
+      } else {
+        replace(path, bytes);
+      }
       return true;
-    } catch (IOException e) {
-      if (report) {
+    } catch (IOException | RocksDBException e) {
+      if (first) {
         LOG.error("{} can't be written, and is tried again: {}", path, e.toString());
       }
       return false;

@@ -67,6 +67,7 @@ final class MemoryStore implements Store {
   private long expiredAt;
   private long keptFrom = Long.MAX_VALUE;
   private boolean damaged;
+  private boolean dropped;
   private boolean unreadable;
   private boolean stalled;
 
@@ -138,7 +139,7 @@ final class MemoryStore implements Store {
           StoreContents contents = home.contents();
           // Compaction comes across damage sooner or later.
           damaged |= contents.damagedKey != null && random.nextInt(4) == 0;
-          if (damaged) {
+          if (damaged || (dropped && home.full())) {
             parked.add(done);
             process.checkpoints--;
             return true;
@@ -208,7 +209,7 @@ final class MemoryStore implements Store {
   public void discard(Runnable done) {
     submit(
         () -> {
-          if (home.full()) {
+          if (home.full() && !dropped) {
             return false;
           }
           replace(new StoreContents());
@@ -281,6 +282,12 @@ final class MemoryStore implements Store {
   }
 
   /** Queues a step of a snapshot, which is never tried again. */
+  /** A checkpoint that waits for room is given up, as it would hold up the deletion. */
+  void drop(Runnable done) {
+    dropped = true;
+    discard(done);
+  }
+
   private void once(Runnable job) {
     process.snapshotSteps++;
     submit(

@@ -411,9 +411,14 @@ public final class SimStorage {
     }
 
     @Override
+    public boolean full() {
+      return disk.log.full;
+    }
+
+    @Override
     public void dropStore(int shard, Loop loop, Runnable done) {
-      openStore(shard, loop)
-          .discard(
+      ((MemoryStore) openStore(shard, loop))
+          .drop(
               () -> {
                 stores.remove(shard);
                 disk.stores.remove(shard);

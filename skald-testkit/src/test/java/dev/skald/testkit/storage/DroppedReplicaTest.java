@@ -64,6 +64,23 @@ class DroppedReplicaTest {
     assertThat(left.disk().position(0).index()).isZero();
   }
 
+  @Test
+  void itsStoreGoesFirstIfTheDiskIsTooFullToClearItsLog() {
+    MemoryDisk log = left.disk().logDisk();
+    log.beforeChange =
+        () -> {
+          left.disk().setFull(true); // The map can still be saved, as it borrows the reserve.
+          cluster.time().afterMicros(0, () -> left.disk().setFull(false));
+        };
+    moveTo(4, () -> shard().isOn(4));
+    cluster.time().runFor(10_000);
+    log.beforeChange = () -> {};
+    left.disk().setFull(true);
+    cluster.time().runFor(5000);
+
+    assertThat(left.disk().position(0).index()).isZero();
+  }
+
   /** Returns as soon as it is {@code done}. */
   private void moveTo(int node, BooleanSupplier done) {
     Order order = new Order(0, shard().epoch(), List.of(0, 1, node));

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file that holds some of the disk back. RocksDB must write to its manifest in order to delete a
- * table, so without it a full disk could not be freed of what has expired.
+ * table, so without it a full disk could not be freed of what has expired. Nor could it be freed of
+ * a replica that has moved, since the node must first save its map.
  */
 public final class Reserve {
   /** Work that frees room, and needs a little first. */
@@ -23,6 +24,10 @@ public final class Reserve {
   }
 
   private static final long MOST_BYTES = 32 << 20;
+
+  /** Twice the largest segment of the log. */
+  private static final long LEAST_ROOM = 64 << 20;
+
   private static final int CHUNK = 64 << 10;
 
   private final Path file;
@@ -39,6 +44,11 @@ public final class Reserve {
     if (folder.toFile().getUsableSpace() > 2 * (size() - file.toFile().length())) {
       fill();
     }
+  }
+
+  /** Whether the disk has next to no room besides the file's. */
+  public boolean diskIsFull() {
+    return folder.toFile().getUsableSpace() <= LEAST_ROOM;
   }
 
   /** Runs the work with the file's room, and then takes that back. */
