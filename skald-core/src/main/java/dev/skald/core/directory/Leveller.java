@@ -213,7 +213,7 @@ final class Leveller {
     if (copysets.hosts(to)) {
       return true; // Its own copies will come back.
     }
-    return !shard.nodes.stream().allMatch(state::mayLead)
+    return shard.nodes.stream().anyMatch(n -> !state.takes(n) || state.nodes().get(n).barred())
         && draft.holding(from) - draft.holding(to) <= shard.weight / state.copies() + BAND;
   }
 

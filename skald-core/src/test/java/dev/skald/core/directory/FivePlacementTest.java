@@ -65,12 +65,15 @@ class FivePlacementTest {
   }
 
   @Test
-  void leadersAreSpreadOverTheFirstHomeThatIsUpAndNothingIsCopied() {
+  void leadersAreSpreadEvenlyOverTheFirstHomeThatIsUp() {
     PaperCluster cluster = new PaperCluster(15, 3, 5, Site::inThreeZones);
     cluster.nodes.replaceAll(node -> node.atHome(List.of("z1", "z0").indexOf(node.zone()) + 1));
     cluster.settle();
     assertThat(leaders(cluster)).containsExactlyInAnyOrder(1, 4, 7, 10, 13);
-    assertThat(cluster.copies).isZero();
+    assertThat(cluster.busiest(ShardSpec::share)).isLessThan(1.15);
+    assertThat(cluster.copies).isLessThan(cluster.topology.shards().size());
+    cluster.failOver();
+    assertThat(cluster.settle()).isZero();
 
     cluster.nodes.replaceAll(node -> node.leadingNothing(node.zone().equals("z1")));
     cluster.settle();
