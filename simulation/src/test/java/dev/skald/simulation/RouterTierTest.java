@@ -2,11 +2,14 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.core.cluster.MapUpdate;
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.relay.RouterTier;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Bytes;
 import dev.skald.simulation.load.Provider;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
@@ -240,6 +243,43 @@ class RouterTierTest {
       assertThat(millisToRead(HOST, FAR_HOST)).isLessThan(1500);
       time.runFor(1000);
     }
+  }
+
+  @Test
+  void aTrioThatLosesTheRoutersIsAnsweredDirectly() {
+    List<Integer> trio = List.of(HOST, HOST + 1, HOST + 2);
+    List<Integer> routers = List.of(HOSTS, HOSTS + 1, HOSTS + 2);
+    cluster.network().cut(trio, routers);
+    cluster.network().cut(routers, trio);
+    time.runFor(6000);
+
+    assertReadsPromptThrough(HOST, FAR_HOST);
+    assertThat(millisToRead(OTHER_ROUTER, HOST)).isLessThan(5000);
+  }
+
+  @Test
+  void removedNodesDoNotMakeAClusterTooLargeToGoDirect() {
+    List<NodeSpec> gone =
+        IntStream.range(HOSTS + 3, 70)
+            .mapToObj(
+                id -> new NodeSpec(id, "x" + id, "", "", "", "", "", NodeSpec.State.REMOVED, 1))
+            .toList();
+    cluster.nodes().forEach(node -> node.host().clusterMap().learn(new MapUpdate(gone, List.of())));
+    IntStream.range(HOSTS, HOSTS + 3).forEach(router -> cluster.node(router).losePower());
+    time.runFor(6000);
+
+    assertReadsPromptThrough(HOST);
+  }
+
+  @Test
+  void aLargeClusterKeepsItsLastLiveRouter() {
+    int hosts = 66;
+    cluster = new Site(hosts, 1, 1, 2000).found(Tidewell.app(Provider.ADDRESS));
+    cluster.time().runFor(4000);
+    String router = cluster.node(0).host().clusterMap().nodes().getLast().name();
+
+    Request drain = Request.cluster("drain", router, Bytes.EMPTY);
+    assertThat(cluster.ask(cluster.node(0), drain).status()).isEqualTo(409);
   }
 
   @Test

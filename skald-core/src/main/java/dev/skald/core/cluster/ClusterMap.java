@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest that a node knows of its cluster's nodes and shards. Any thread may use it. */
 public final class ClusterMap {
+  /** A cluster of more nodes than this needs routers. */
+  public static final int MOST_NODES_DIRECT = 64;
+
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Queue<ShardSpec> unsaved = new ConcurrentLinkedQueue<>();
   private final Topology founding;
@@ -27,6 +30,7 @@ public final class ClusterMap {
   private volatile @Nullable NodeSpec[] byId = {};
 
   private volatile List<Integer> routers = List.of();
+  private volatile int presentNodes;
   private volatile History history = History.FIRST;
   private volatile Placements placements = Agreement.INITIAL.placements();
   private volatile Agreement agreement = Agreement.INITIAL;
@@ -84,8 +88,14 @@ public final class ClusterMap {
     return List.copyOf(nodes.values());
   }
 
+  /** How many the cluster has ever listed. */
   public int nodeCount() {
     return nodes.size();
+  }
+
+  /** How many of those have not been removed. */
+  public int presentNodes() {
+    return presentNodes;
   }
 
   public @Nullable NodeSpec node(int id) {
@@ -229,6 +239,8 @@ public final class ClusterMap {
               .filter(node -> node.router() && node.state() == NodeSpec.State.ACTIVE)
               .map(NodeSpec::id)
               .toList();
+      presentNodes =
+          (int) next.values().stream().filter(n -> n.state() != NodeSpec.State.REMOVED).count();
       routers = active.equals(routers) ? routers : active;
     }
     Topology before = topology;

@@ -2,6 +2,7 @@ package dev.skald.core.directory;
 
 import static java.util.stream.Collectors.partitioningBy;
 
+import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.NodeSpec.State;
 import dev.skald.core.cluster.Relief;
@@ -210,6 +211,12 @@ final class Membership {
       throw new Failure(
           ResultCode.CONFLICT, name + " has been removed for good; add a new node instead");
     }
+    if (isLastRouter(node) && census.live(node.id())) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "a cluster of over %d nodes needs a router; add and start another first"
+              .formatted(ClusterMap.MOST_NODES_DIRECT));
+    }
     // A dead node is no home for a live one's copies.
     long active =
         metadata.nodes().stream()
@@ -223,6 +230,20 @@ final class Membership {
               .formatted(redundancy.copies() == Topology.MOST_COPIES ? "five" : "three"));
     }
     metadata.put(node.in(state));
+  }
+
+  /** Whether it is the only working router of a cluster that needs one. */
+  private boolean isLastRouter(NodeSpec node) {
+    List<NodeSpec> others =
+        metadata.nodes().stream()
+            .filter(other -> other.id() != node.id() && other.state() != State.REMOVED)
+            .toList();
+    return node.router()
+        && node.state() == State.ACTIVE
+        && others.size() > ClusterMap.MOST_NODES_DIRECT
+        && others.stream()
+            .noneMatch(
+                each -> each.router() && each.state() == State.ACTIVE && census.live(each.id()));
   }
 
   private Optional<NodeSpec> named(String name) {

@@ -13,7 +13,7 @@ sealed interface Beacon {
   }
 
   /**
-   * Asks a router how it stands.
+   * Asks a router how it stands. Sent to a host, it says that the asker reaches no router.
    *
    * @param tick the asker's
    * @param chosen whether the asker is a host that sends through this router

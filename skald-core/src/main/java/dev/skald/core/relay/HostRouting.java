@@ -1,6 +1,7 @@
 package dev.skald.core.relay;
 
 import dev.skald.core.cluster.ClusterMap;
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.relay.RouterWatch.Standing;
 import dev.skald.core.routing.Leaders;
 import java.util.ArrayList;
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * wait for a router, since hundreds of hosts that dial each other never recover.
  */
 final class HostRouting extends Routing {
+  /** How often a host that has lost its routers tells the others so. */
+  static final int NOTICE_TICKS = 200 / Leaders.TICK_MILLIS;
+
   private static final int ANSWERING_WANTED = 2;
 
   /** It looks no further down its choices than this merely for a quicker router. */
   private static final int WIDEST_FOR_SPEED = 4;
 
-  private static final int MOST_NODES_DIRECT = 64;
   private static final int FIRST_WIDEN_TICKS = 300 / Leaders.TICK_MILLIS;
   private static final int LONGEST_WIDEN_TICKS = 5000 / Leaders.TICK_MILLIS;
 
@@ -31,6 +34,7 @@ final class HostRouting extends Routing {
 
   private long widenTicks = FIRST_WIDEN_TICKS;
   private long widenedAt;
+  private long nextNotice;
   private @Nullable RouterWatch chosen;
 
   /** A host that has just started gives its first choice the benefit of the doubt. */
@@ -60,7 +64,8 @@ final class HostRouting extends Routing {
         && !isWorthMoving(chosen.standing(), best.standing())) {
       best = chosen;
     }
-    boolean mayGiveUp = width >= routers.size() && clusterMap.nodeCount() <= MOST_NODES_DIRECT;
+    boolean mayGiveUp =
+        width >= routers.size() && clusterMap.presentNodes() <= ClusterMap.MOST_NODES_DIRECT;
     resize(candidates, routers, now);
     direct =
         best == null
@@ -68,12 +73,28 @@ final class HostRouting extends Routing {
             || (mayGiveUp && best.standing() == Standing.GONE);
     wantedToReturn = best == null ? Standing.LATE : direct ? wantedToReturn : Standing.STARTING;
     choose(direct ? null : best);
+    if (direct && best != null && best.standing() == Standing.GONE && now >= nextNotice) {
+      nextNotice = now + NOTICE_TICKS;
+      askTheHosts(now);
+    }
     RouterWatch router = chosen;
     if (router != null && router.standing() == Standing.GONE) {
       // A router that joins must hear from the directory before it can take the others' place.
       return new Routes(routers, node -> clusterMap.isRouter(node) ? node : router.node);
     }
     return new Routes(routers, router == null ? null : node -> router.node);
+  }
+
+  /**
+   * The other hosts may still have routers, which can't reach this one. A question that only a
+   * router should get tells them to write to it directly.
+   */
+  private void askTheHosts(long now) {
+    for (NodeSpec node : clusterMap.nodes()) {
+      if (node.id() != self && !node.router() && node.state() != NodeSpec.State.REMOVED) {
+        beacons.send(node.id(), new Beacon.Ask(now, false, 0, 0));
+      }
+    }
   }
 
   /**

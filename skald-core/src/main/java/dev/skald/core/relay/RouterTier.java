@@ -33,6 +33,10 @@ public final class RouterTier {
 
   private final AtomicLong changes = new AtomicLong();
   private final Map<Integer, Long> beats = new ConcurrentHashMap<>();
+
+  /** The hosts that reach no router, and the tick at which each last said so. */
+  private final Map<Integer, Long> unrouted = new ConcurrentHashMap<>();
+
   private final Beat beat = new Beat();
   private volatile Routes routes;
   private volatile Partners partners;
@@ -84,7 +88,9 @@ public final class RouterTier {
    * {@link LinkCheck} must be able to test. Any thread may ask.
    */
   boolean carries(int node) {
-    return routes.inUse() && !partners.nodes().get(node);
+    return routes.inUse()
+        && !partners.nodes().get(node)
+        && (unrouted.isEmpty() || !unrouted.containsKey(node));
   }
 
   /** Whether this node is a router. Any thread may ask. */
@@ -161,6 +167,7 @@ public final class RouterTier {
   /** See {@link FramePaths#tick}. */
   void tick(boolean willing, boolean cold, long nanos) {
     ticks++;
+    unrouted.values().removeIf(at -> ticks - at > 3L * HostRouting.NOTICE_TICKS);
     reroute();
     if (routing instanceof RouterRouting router) {
       boolean open = willing && knowsNodes.getAsBoolean();
@@ -209,6 +216,8 @@ public final class RouterTier {
     routing.receive(node, beacon, ticks, nanos);
     if (beacon instanceof Beacon.Lost lost && lost.host() != self) {
       onHostLost.accept(lost.host());
+    } else if (beacon instanceof Beacon.Ask && !forwarding && !clusterMap.isRouter(node)) {
+      unrouted.put(node, ticks);
     } else if (beacon instanceof Beacon.Leads leads) {
       leaders.announced(leads.shard(), leads.host());
     }

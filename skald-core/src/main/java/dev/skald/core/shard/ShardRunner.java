@@ -63,7 +63,7 @@ public final class ShardRunner {
     secondBeganAt = tickedAt = loop.millis();
     meter = env.load().newMeter();
     replicas = new Replicas(env, loop, storage, ownsSlot, saved, childReceiver);
-    scheduler = new Scheduler(loop::nanos, () -> env.clusterMap().nodeCount() - 1);
+    scheduler = new Scheduler(loop::nanos, () -> env.clusterMap().presentNodes() - 1);
   }
 
   /** Opens, regroups and drops replicas to match the saved map. */

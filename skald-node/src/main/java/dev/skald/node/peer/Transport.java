@@ -89,7 +89,7 @@ public final class Transport {
   }
 
   int nodeCount() {
-    return Math.max(1, clusterMap.nodes().size());
+    return Math.max(1, clusterMap.presentNodes());
   }
 
   /** The oldest format that a peer must know. One that knows less would misread added fields. */
