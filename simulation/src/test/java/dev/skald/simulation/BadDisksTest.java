@@ -92,6 +92,34 @@ class BadDisksTest {
   }
 
   @Test
+  void aLeaderThatCanGiveNoSnapshotMakesWayUntilItCan() {
+    Stage.play(
+        1,
+        stage -> {
+          Node first = stage.leader(0);
+          Node emptied = stage.others(first).getFirst();
+          emptied.crash();
+          emptied.disk().wipe();
+          stage.append("t", 1, 400);
+          FinalState.awaitCheckpoints(stage.cluster);
+          first.crash();
+          first.start();
+          stage.time.runFor(8000);
+          assertThat(stage.leader(0)).isEqualTo(first);
+
+          first.disk().setExportsFail(true);
+          emptied.start();
+          stage.await(emptied::healthy);
+          stage.time.runFor(20_000);
+          assertThat(stage.leader(0)).isNotEqualTo(first);
+
+          first.disk().setExportsFail(false);
+          stage.await(() -> stage.leader(0).equals(first));
+          stage.finish();
+        });
+  }
+
+  @Test
   void oneFullDiskStopsNothing() {
     Stage.play(
         1,

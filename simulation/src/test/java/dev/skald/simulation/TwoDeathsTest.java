@@ -120,6 +120,29 @@ class TwoDeathsTest {
   }
 
   @Test
+  void aFullDiskBesideADeathIsReplacedOrDroppedWithIt() {
+    for (int nodes : List.of(6, 7)) {
+      Stage.play(
+          layout(nodes, 5),
+          nodes,
+          stage -> {
+            Writers writers = new Writers(stage);
+            List<Integer> faulty = stage.cluster.topology().shardOf(0).nodes().subList(1, 3);
+            stage.cluster.node(faulty.getLast()).losePower();
+            stage.time.runFor(1000);
+            stage.cluster.node(faulty.getFirst()).disk().setFull(true);
+
+            stage.await(() -> faulty.stream().noneMatch(stage.cluster.topology().shardOf(0)::isOn));
+
+            stage.cluster.node(faulty.getFirst()).disk().setFull(false);
+            stage.cluster.nodes().forEach(Node::start);
+            awaitCopies(stage, 5);
+            writers.audit();
+          });
+    }
+  }
+
+  @Test
   void aLoadedClusterGrowsToFiveCopiesAndShrinksBesideASplitAndADeath() {
     Stage.play(
         layout(6, 3),

@@ -2,8 +2,10 @@ package dev.skald.core.directory;
 
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -32,7 +34,8 @@ final class Census {
   /** By shard, a moment at which it was as its leader has reported, or in an earlier epoch. */
   private final Map<Integer, Long> currentAt = new HashMap<>();
 
-  private final Map<Integer, Integer> cutOff = new HashMap<>();
+  /** By shard, the followers that its leader finds idle. */
+  private final Map<Integer, List<GroupReport.Idle>> idle = new HashMap<>();
 
   /** See {@link RebuildDelays}. */
   private final Map<Integer, Long> reprievedUntil = new HashMap<>();
@@ -64,7 +67,7 @@ final class Census {
     for (int i = 0; i < heartbeat.led().size(); i++) {
       int shard = heartbeat.led().get(i).id();
       reports.put(shard, new Report(sender, now));
-      cutOff.remove(shard);
+      idle.remove(shard);
       if (stamp != null && i < heartbeat.groups().size()) {
         take(shard, heartbeat.groups().get(i), stamp, now);
       }
@@ -78,9 +81,11 @@ final class Census {
     if (group.age() >= SILENCE_MILLIS) {
       return; // A leader that has itself been away has heard nobody.
     }
-    missedSince.merge(group.quietest(), now - group.silence(), Math::min);
-    if (group.silence() >= rebuildAfter) {
-      cutOff.put(shard, group.quietest());
+    for (GroupReport.Idle follower : group.quietest()) {
+      missedSince.merge(follower.node(), now - follower.millis(), Math::min);
+      if (follower.millis() >= SILENCE_MILLIS) {
+        idle.computeIfAbsent(shard, none -> new ArrayList<>()).add(follower);
+      }
     }
   }
 
@@ -158,10 +163,25 @@ final class Census {
   }
 
   /** See {@link ClusterState#cutOff}. */
-  Map<Integer, Integer> cutOff() {
-    Map<Integer, Integer> lost = new HashMap<>(cutOff);
-    lost.values().removeIf(this::spared);
-    return Map.copyOf(lost);
+  Map<Integer, Set<Integer>> cutOff() {
+    Map<Integer, Set<Integer>> lost = new HashMap<>();
+    idle.forEach(
+        (shard, followers) ->
+            followers.stream()
+                .filter(follower -> follower.millis() >= rebuildAfter && !spared(follower.node()))
+                .forEach(
+                    each -> lost.computeIfAbsent(shard, none -> new HashSet<>()).add(each.node())));
+    return lost;
+  }
+
+  /**
+   * The members that the shard's leader has not heard, or not seen get closer, for some seconds.
+   */
+  List<Integer> idleMembers(ShardSpec shard) {
+    return idle.getOrDefault(shard.id(), List.of()).stream()
+        .map(GroupReport.Idle::node)
+        .filter(shard::isOn)
+        .toList();
   }
 
   /** Of a shard that has reported. */

@@ -19,7 +19,8 @@ import java.util.Set;
  * @param dead those that neither it nor their peers have heard for so long that they are replaced
  * @param led the shards whose leaders have just reported
  * @param weights how much work each shard is taken to do
- * @param cutOff by shard, a member that its leader has not heard for so long that it is replaced
+ * @param cutOff by shard, the members that its leader has found idle for so long that they are
+ *     replaced
  * @param givenUp the orders that have lately got nowhere, and are not repeated yet
  * @param passedOver the nodes that those were to give a copy, which get one only as a last resort
  * @param copies how many replicas each shard should have
@@ -32,7 +33,7 @@ record ClusterState(
     Set<Integer> dead,
     Set<Integer> led,
     Weights weights,
-    Map<Integer, Integer> cutOff,
+    Map<Integer, Set<Integer>> cutOff,
     Set<Order> givenUp,
     Set<Integer> passedOver,
     int copies,
@@ -45,7 +46,7 @@ record ClusterState(
       Set<Integer> dead,
       Set<Integer> led,
       Weights weights,
-      Map<Integer, Integer> cutOff,
+      Map<Integer, Set<Integer>> cutOff,
       Set<Order> givenUp,
       Set<Integer> passedOver,
       int copies) {
@@ -137,7 +138,7 @@ record ClusterState(
 
   /** Whether the replica of {@code shard} on {@code node} has been silent for too long. */
   boolean lost(ShardSpec shard, int node) {
-    return dead.contains(node) || Integer.valueOf(node).equals(cutOff.get(shard.id()));
+    return dead.contains(node) || cutOff.getOrDefault(shard.id(), Set.of()).contains(node);
   }
 
   /** Whether it has, or its node is silent just now. */

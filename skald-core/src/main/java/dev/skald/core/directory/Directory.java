@@ -230,7 +230,8 @@ public final class Directory {
                 rebalancer,
                 loads.measured(),
                 census.ready(),
-                census::awaited)));
+                census::awaited,
+                census::idleMembers)));
   }
 
   private Response runOnBuilds(Request.Cluster request) throws Failure {
@@ -335,8 +336,10 @@ public final class Directory {
         StuckOrders.PATIENCE_MILLIS / 1000);
     orders.remove(order.shard());
     ShardSpec shard = context.env.topology().shardOf(order.shard());
+    // A move needs every member that stays, so an idle one is no fault of the newcomers.
+    boolean heldUp = census.idleMembers(shard).stream().anyMatch(order.nodes()::contains);
     stuckOrders.giveUp(
-        order, order.nodes().stream().filter(node -> !shard.isOn(node)).toList(), now);
+        order, order.nodes().stream().filter(node -> !heldUp && !shard.isOn(node)).toList(), now);
   }
 
   /**

@@ -35,6 +35,18 @@ record Heartbeat(
     byte[] vitals,
     @Nullable NodeSpeed pace) {
   static Heartbeat read(Input in) {
+    Heartbeat first = readUpToPace(in);
+    return in.remaining() == 0
+        ? first
+        : first.with(first.groups.stream().map(group -> group.readOthers(in)).toList());
+  }
+
+  private Heartbeat with(List<GroupReport> whole) {
+    return new Heartbeat(
+        version, run, led, loads, peers, build, stamp, whole, retentionMillis, vitals, pace);
+  }
+
+  private static Heartbeat readUpToPace(Input in) {
     return new Heartbeat(
         in.varlong(),
         in.varlong(),
@@ -63,6 +75,9 @@ record Heartbeat(
       }
       if (pace != null) {
         pace.writeTo(out);
+        if (groups.stream().anyMatch(group -> group.quietest().size() > 1)) {
+          groups.forEach(group -> group.writeOthersTo(out));
+        }
       }
     }
     return out.toBytes();

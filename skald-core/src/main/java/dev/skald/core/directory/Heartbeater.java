@@ -10,6 +10,7 @@ import dev.skald.core.routing.LeaderClient;
 import dev.skald.core.routing.Leaders;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.HashMap;
 import java.util.List;
@@ -163,7 +164,7 @@ public final class Heartbeater {
   }
 
   private long firstHeartbeatMillis() {
-    long spread = FIRST_MILLIS_A_NODE * env.clusterMap().nodes().size();
+    long spread = FIRST_MILLIS_A_NODE * env.clusterMap().presentNodes();
     return Math.clamp(spread, FIRST_HEARTBEAT_MILLIS, HEARTBEAT_MILLIS);
   }
 
@@ -177,6 +178,7 @@ public final class Heartbeater {
         new BuildReport(env.catalog().digest(), manifest, env.clusterMap().agreement().revision());
     Map<Integer, Leadership> leaderships = owner.leaderships();
     long now = loop.millis();
+    int mostIdle = env.clusterMap().agreement().writes(Format.V7) ? Integer.MAX_VALUE : 1;
     Heartbeat heartbeat =
         new Heartbeat(
             version,
@@ -186,7 +188,7 @@ public final class Heartbeater {
             peers,
             build,
             stamp == null ? null : stamp.plus(now - stampArrivedAt),
-            leaderships.values().stream().map(led -> GroupReport.of(led, now)).toList(),
+            leaderships.values().stream().map(led -> GroupReport.of(led, now, mostIdle)).toList(),
             env.settings().retention().toMillis(),
             env.vitals().own(now),
             owner.pace());

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
@@ -101,7 +102,8 @@ public record Overview(
       Rebalancer rebalancer,
       Weights measured,
       boolean planning,
-      IntPredicate awaited) {
+      IntPredicate awaited,
+      Function<ShardSpec, List<Integer>> idle) {
     Set<Integer> alive = new HashSet<>(state.live());
     state.nodes().stream()
         .filter(node -> !SILENT.contains(node.state()) && awaited.test(node.id()))
@@ -144,7 +146,7 @@ public record Overview(
             .distinct()
             .toList(),
         state.nodes().stream()
-            .map(n -> describe(n, state, alive, held.get(n.id()), leads, loads))
+            .map(n -> describe(n, state, alive, held.get(n.id()), leads, loads, idle))
             .toList(),
         orders);
   }
@@ -155,7 +157,8 @@ public record Overview(
       Set<Integer> alive,
       List<ShardSpec> held,
       Map<Integer, Integer> leads,
-      double[] loads) {
+      double[] loads,
+      Function<ShardSpec, List<Integer>> idle) {
     return new Node(
         node.id(),
         node.name(),
@@ -173,7 +176,7 @@ public record Overview(
         state.passedOver().contains(node.id()),
         held.stream().mapToDouble(ShardSpec::share).sum(),
         state.live().contains(node.id()) ? loads[node.id()] : 0,
-        EMPTYING.contains(node.state()) ? waitsFor(node, state, alive, held) : "",
+        EMPTYING.contains(node.state()) ? waitsFor(node, state, alive, held, idle) : "",
         reasonFor(node));
   }
 
@@ -194,7 +197,11 @@ public record Overview(
   }
 
   private static String waitsFor(
-      NodeSpec node, ClusterState state, Set<Integer> alive, List<ShardSpec> held) {
+      NodeSpec node,
+      ClusterState state,
+      Set<Integer> alive,
+      List<ShardSpec> held,
+      Function<ShardSpec, List<Integer>> idle) {
     for (ShardSpec shard : held) {
       if (!state.led().contains(shard.id())) {
         return "Shard %s has no leader.".formatted(shard.id());
@@ -204,6 +211,10 @@ public record Overview(
             shard.spareMembers() > 1 && EMPTYING.contains(state.nodes().get(peer).state());
         if (peer != node.id() && !alive.contains(peer) && !goesToo) {
           return "%s, which also holds shard %s, is silent."
+              .formatted(state.nodes().get(peer).name(), shard.id());
+        }
+        if (peer != node.id() && idle.apply(shard).contains(peer) && !goesToo) {
+          return "%s, which also holds shard %s, does not keep up with it. Check its disk."
               .formatted(state.nodes().get(peer).name(), shard.id());
         }
       }

@@ -7,6 +7,7 @@ import dev.skald.core.directory.Draft.Shard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
@@ -246,16 +247,21 @@ final class Plan {
   }
 
   /**
-   * A new group needs all its members. So a silent one that can't be replaced either stops all
-   * other changes or, if another silent one has been, is dropped.
+   * A new group needs all its members. So a missing one that can't be replaced either stops all
+   * other moves or, if another missing one has been, is dropped.
    */
   private void replaceUnwanted(Shard shard) {
     List<Integer> before = shard.nodes;
     List<Integer> ordered = state.missingFirst(shard.spec, before);
-    ordered.stream().filter(node -> !state.live().contains(node)).forEach(n -> replace(shard, n));
-    if (!shard.nodes.equals(before) && !state.live().containsAll(shard.nodes)) {
-      List<Integer> live = shard.nodes.stream().filter(state.live()::contains).toList();
-      draft.place(shard, draft.bestLed(shard, live).nodes());
+    List<Integer> missing =
+        ordered.stream()
+            .filter(node -> state.missing(shard.spec, node) && unwanted(shard.spec, node))
+            .sorted(Comparator.comparing(state.live()::contains))
+            .limit(shard.spec.spareMembers())
+            .toList();
+    missing.forEach(node -> replace(shard, node));
+    if (!shard.nodes.equals(before) && !Collections.disjoint(shard.nodes, missing)) {
+      draft.place(shard, draft.bestLed(shard, Draft.without(shard.nodes, missing)).nodes());
     }
     shard.movable = state.live().containsAll(shard.nodes);
     for (int node : ordered) {

@@ -112,6 +112,9 @@ final class FollowerProgress {
   private long entriesSentAt;
   private long sentAt;
 
+  /** When it was last level, getting closer, or waiting for the leader's own store. */
+  private long activeAt;
+
   /** How many more bytes it is owed from the disk before the next tick, whatever the pace. */
   private long readable;
 
@@ -142,7 +145,7 @@ final class FollowerProgress {
     cache = log.cache;
     next = cache.last().index();
     termStart = next;
-    entriesSentAt = context.now();
+    entriesSentAt = activeAt = context.now();
     contact = new FollowerContact(context);
     inflights = new Inflights(context.loop);
     catchUp = new CatchUpTimer(next, context.now());
@@ -201,6 +204,11 @@ final class FollowerProgress {
   /** Whether it is behind, and has just been getting closer. */
   boolean copying() {
     return !level() && copyProgress.gaining(context.now());
+  }
+
+  /** See {@link LeaderContact.Idle}. */
+  long idleSince() {
+    return Math.min(activeAt, contact.heardAt());
   }
 
   /** See {@link CopyProgress#outrun}. */
@@ -291,6 +299,9 @@ final class FollowerProgress {
     // A busy loop may take over a tick to get a read's result.
     readable = (state == State.READING ? Math.max(0, readable) : 0) + CATCH_UP_FACTOR * proposed;
     idle = proposed == 0;
+    if (level() || copying() || awaitsLeadersStore()) {
+      activeAt = context.now();
+    }
     if (state == State.BACKING_OFF) {
       state = state.become(State.REPLICATING);
     } else if (snapshot != null && !snapshot.tick()) {
@@ -300,6 +311,10 @@ final class FollowerProgress {
     if (context.now() - sentAt >= RECENT_MILLIS) {
       heartbeat();
     }
+  }
+
+  private boolean awaitsLeadersStore() {
+    return context.exports.failing() || !context.mayOffer() || context.store.trouble() != null;
   }
 
   void heartbeat() {

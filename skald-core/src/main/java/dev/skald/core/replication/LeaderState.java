@@ -1,13 +1,12 @@
 package dev.skald.core.replication;
 
-import static dev.skald.core.replication.Replica.NOBODY;
-
 import dev.skald.core.replication.RaftMessage.Lagging;
 import dev.skald.core.replication.RaftMessage.Seek;
 import dev.skald.core.replication.RaftMessage.TimeoutNow;
 import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -135,18 +134,14 @@ final class LeaderState implements Role {
   }
 
   LeaderContact contact() {
-    int quietest = NOBODY;
-    long heardAt = context.now();
-    boolean copying = learners.stream().anyMatch(FollowerProgress::copying);
-    for (FollowerProgress follower : followers) {
-      if (follower.contact.heardAt() < heardAt) {
-        quietest = follower.peer;
-        heardAt = follower.contact.heardAt();
-      }
-      copying |= follower.copying();
-    }
+    List<LeaderContact.Idle> quietest =
+        followers.stream()
+            .map(follower -> new LeaderContact.Idle(follower.peer, follower.idleSince()))
+            .sorted(Comparator.comparingLong(LeaderContact.Idle::since))
+            .limit(context.spec.spareMembers())
+            .toList();
     long confirmedAt = ofQuorum(follower -> follower.contact.confirmedAt());
-    return new LeaderContact(confirmedAt, copying, quietest, heardAt);
+    return new LeaderContact(confirmedAt, all().anyMatch(FollowerProgress::copying), quietest);
   }
 
   /** The most that enough followers for a quorum have all reached, by some measure. */

@@ -276,6 +276,11 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean cannotExport() {
+    return context.exports.failing();
+  }
+
+  @Override
   public boolean wouldRatherFollow() {
     return context.wouldRatherFollow();
   }
@@ -475,6 +480,7 @@ public final class RaftReplica implements Replica {
       raft.tick();
     }
     snapshots.tick();
+    context.exports.tick();
     trimLog();
   }
 

@@ -240,6 +240,9 @@ public interface Replica {
   /** Says whether this node would rather not lead. It then campaigns last, and tells its leader. */
   void setReluctant(boolean reluctant);
 
+  /** Whether its store has failed to give a snapshot, and has given none since. */
+  boolean cannotExport();
+
   /** Gives the members in the order in which they should campaign. */
   void setSuccession(List<Integer> members);
 

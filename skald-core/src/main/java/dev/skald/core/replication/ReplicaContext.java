@@ -24,6 +24,7 @@ final class ReplicaContext {
   final Loop loop;
   final Log log;
   final Store store;
+  final Exports exports = new Exports(this);
   final Budget.Account unappliedMemory;
   final Budget.Account keptMemory;
 

@@ -53,7 +53,7 @@ final class SnapshotSender {
       close();
       return;
     }
-    context.store.export(
+    context.exports.make(
         made -> {
           export = made;
           activeAt = context.now();

@@ -220,7 +220,15 @@ final class ShardSupervisor {
     if (pending != null) {
       follow(pending);
     }
-    with(open -> open.tick(willingness, loopLoad));
+    with(open -> open.tick(willingnessOf(open, willingness), loopLoad));
+  }
+
+  /** No copy of a shard can be made while its leader's store gives no snapshot. */
+  private Willingness willingnessOf(Shard open, Willingness ofNode) {
+    return ofNode == Willingness.WILLING
+            && (store.trouble() != null || open.replica().cannotExport())
+        ? Willingness.RELUCTANT
+        : ofNode;
   }
 
   private void stopIfHalted() {

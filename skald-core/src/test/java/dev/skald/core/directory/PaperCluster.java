@@ -218,7 +218,8 @@ final class PaperCluster {
         rebalancer,
         loads.measured(),
         true,
-        node -> false);
+        node -> false,
+        shard -> List.of());
   }
 
   ClusterState state() {
