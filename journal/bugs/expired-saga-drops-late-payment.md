@@ -18,4 +18,4 @@
 
 **Test.** `checks/finds/expired-saga-drops-late-payment`.
 
-**Open.**
+**Fixed** with [the same find of another tester](late-payment-skips-its-fallback.md).

@@ -12,4 +12,6 @@
 
 **Siblings** (read). Such failures also count towards the three that list a call, with or without a last attempt. The count also stays when `launch` or `onceSaved` finds that the node was held up.
 
-**Open.**
+**Fix.** An attempt whose request never got into its address has its count taken back, as has one that was held up before its code ran. That is done at its end, since the action may ask again and get in. Such waits still count towards listing the call.
+
+**Test.** `ManyAddressesTest.waitingForAnAddressSpendsNoAttempt`.

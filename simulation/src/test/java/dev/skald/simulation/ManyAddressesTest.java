@@ -9,6 +9,7 @@ import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
+import dev.skald.api.Retry;
 import dev.skald.api.Service;
 import dev.skald.api.Turn;
 import dev.skald.core.port.NotSentException;
@@ -23,8 +24,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,18 @@ class ManyAddressesTest {
   }
 
   record Hooks() {
+    record Once(Note note) implements Action<Hooks, Integer> {
+      @Override
+      public CompletionStage<Integer> run(Hooks hooks, Attempt attempt) {
+        return attempt.http(note.request(), Http.Response::status);
+      }
+
+      @Override
+      public Retry retry(Retry usual) {
+        return usual.withMaxAttempts(1);
+      }
+    }
+
     record Post(Note note) implements HttpAction<Hooks, Integer> {
       @Override
       public Http.Request request(Hooks hooks, Attempt attempt) {
@@ -63,6 +78,15 @@ class ManyAddressesTest {
   }
 
   record Desk() {
+    @Exposed
+    record TellOnce(Note note) implements Event<Desk> {
+      @Override
+      public Desk apply(Desk desk, Turn<Desk> turn) {
+        turn.call(new Hooks.Once(note));
+        return desk;
+      }
+    }
+
     @Exposed
     record Tell(Note note, boolean code) implements Event<Desk> {
       @Override
@@ -120,6 +144,31 @@ class ManyAddressesTest {
     firstSound = 0;
     time.runFor(90_000);
     assertThat(waited).hasSameSizeAs(notes);
+  }
+
+  @Test
+  void waitingForAnAddressSpendsNoAttempt() {
+    Set<Note> arrived = new HashSet<>();
+    for (int seller = 0; seller < 2; seller++) {
+      cluster
+          .outside()
+          .serve(
+              "seller" + seller + ".example",
+              request -> {
+                arrived.add(new FakeRequest(request).json(Note.class));
+                CompletableFuture<Http.Response> answer = new CompletableFuture<>();
+                time.afterMillis(3000, () -> answer.complete(FakeResponse.status(200)));
+                return answer;
+              });
+    }
+    for (int i = 0; i < 1000; i++) {
+      Note note = new Note(i, i % 10 == 0 ? 1 : 0);
+      client.persist(client.call("desk", "d" + i, new Desk.TellOnce(note)));
+    }
+
+    time.runFor(600_000);
+
+    assertThat(arrived).hasSize(1000);
   }
 
   @Test

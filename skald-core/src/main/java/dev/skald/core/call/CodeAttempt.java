@@ -48,6 +48,7 @@ final class CodeAttempt extends InFlightCall {
   private volatile FatalWork.@Nullable Sequel sequel;
 
   private boolean orphaned;
+  private boolean metFullAddress;
 
   /** Whether it has added this node to the call's {@link CallProgress#runners}. */
   private boolean isRunner;
@@ -173,6 +174,7 @@ final class CodeAttempt extends InFlightCall {
       Addresses.Address full = throttle.aim(this, target, now);
       if (full != null) {
         restMillis = full.waitMillis(now);
+        metFullAddress = true;
         throw new NotSentException("its address has yet to answer earlier calls", null);
       }
       address = throttle.addresses.began(target, now);
@@ -289,6 +291,10 @@ final class CodeAttempt extends InFlightCall {
     if (isRunner && !open.anyThread()) {
       isRunner = false;
       note(progress().finishedBy(env.node()));
+    }
+    if (metFullAddress && address == null) { // Waiting for its turn there was no attempt.
+      metFullAddress = false;
+      takeBackCount();
     }
     return super.ending();
   }

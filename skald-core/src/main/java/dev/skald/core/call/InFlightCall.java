@@ -316,6 +316,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     if (error != null) {
       end(error);
     } else if (isHoldUp(launchedAt - markedAt) || launchedAt > sendBy()) {
+      takeBackCount();
       end(heldUp());
     } else if (throttle.permits != null && !throttle.permits.depart(this)) {
       takeBackCount();
