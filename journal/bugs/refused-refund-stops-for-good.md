@@ -13,4 +13,8 @@
 
 **Siblings** (read). A final step whose plan has no fallback takes the same path.
 
-**Open.**
+**Fix.** A plain `Refusal` is not kept under the key, so nobody could count on it: any retry might be applied. Such a call is now retried with no limit. Format 7 stores which kind it was, and a call that format 6 refused stops as before.
+
+**What was rejected.** Never stopping. A `Refusal.keyChecked` is replayed until the key is forgotten, and an operator who returns the money another way relies on that. The manual now says so.
+
+**Test.** `KeyLifetimeTest.aRefusedUndoOutlastsItsKeyUnlessTheKeyKeepsItRefused`.

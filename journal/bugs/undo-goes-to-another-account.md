@@ -16,4 +16,6 @@
 
 **Test.** `checks/finds/undo-goes-to-another-account`.
 
-**Open.**
+**Fix.** When an action is applied, the call's key takes a hash of its declared account. Its successors and its undo run only in a build that declares the same, and otherwise stall with that reason. `AccountsTest.anUndoGoesOnlyToTheAccountThatHasItsStep` shows it.
+
+**Cost.** Four bytes for each applied step of a service with an account, in format 7. A step from format 6, or with no name, is bound to none. A change of host is not compared, since an undo may rightly go to another.

@@ -80,7 +80,14 @@ class AccountsTest {
       Saga.of(
           "sale",
           String.class,
-          plan -> plan.deadline(Duration.ofDays(1)).step("pay", (in, done) -> new Bank.Pay()));
+          plan -> {
+            var paid = plan.deadline(Duration.ofDays(1)).step("pay", (in, done) -> new Bank.Pay());
+            plan.awaitSignalIf(
+                "kept", (in, done) -> in.equals("waits"), String.class, Duration.ofMinutes(1));
+            return paid;
+          });
+
+  private String input = "";
 
   /** The credential of each request or blocking call that the bank has had. */
   private final List<String> seen = new ArrayList<>();
@@ -118,6 +125,30 @@ class AccountsTest {
       assertThat(ask(new Request.ListStalled(0, "", 9)).toString()).contains("withAccount");
       deploy(shop(first, attempt -> pay(attempt, way, "old")));
       assertThat(status()).as("after going back").isEqualTo("completed");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "header, a, a, compensated",
+    "header, , b, compensated",
+    "header, a, b, compensating",
+    "blocking, a, b, compensating"
+  })
+  void anUndoGoesOnlyToTheAccountThatHasItsStep(
+      String way, @Nullable String first, String later, String status) {
+    bankAnswers = true;
+    input = "waits";
+    sell(shop(first, attempt -> pay(attempt, way, "old")));
+
+    deploy(shop(later, attempt -> pay(attempt, way, "new")));
+
+    assertThat(status()).isEqualTo(status);
+    if (status.equals("compensating")) {
+      assertThat(seen).isEmpty();
+      assertThat(ask(new Request.ListStalled(0, "", 9)).toString()).contains("another account");
+      deploy(shop(first, attempt -> pay(attempt, way, "old")));
+      assertThat(status()).as("after going back").isEqualTo("compensated");
     }
   }
 
@@ -263,7 +294,7 @@ class AccountsTest {
     for (int round = 0; round < 20; round++) {
       assertThat(cluster.time().runUntil(cluster::healthy, 60_000)).isTrue();
       for (int sale = 0; sale < 5; sale++) {
-        ask(Request.start("sale", round + "-" + sale, Json.write(""), 0));
+        ask(Request.start("sale", round + "-" + sale, Json.write(input), 0));
       }
       cluster.time().runFor(random.nextInt(40_000));
       Node node = cluster.node(random.nextInt(3));
@@ -340,7 +371,7 @@ class AccountsTest {
               }
             });
     cluster.time().runFor(10_000);
-    ask(Request.start("sale", "s", Json.write(""), 0));
+    ask(Request.start("sale", "s", Json.write(input), 0));
     cluster.time().runFor(5000);
     assertThat(seen).isNotEmpty();
   }

@@ -7,6 +7,7 @@ import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.KeyPolicy;
+import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.core.port.Settings;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Skald assumes no lifetime for a service's keys. */
@@ -56,6 +59,53 @@ class KeyLifetimeTest {
 
   private final List<String> keys = new ArrayList<>();
   private Cluster cluster;
+
+  record Returns(List<Refusal> refusals) {
+    record Charge() implements ExternalStep<Returns, Integer> {
+      @Override
+      public CompletionStage<Integer> run(Returns bank, Attempt attempt) {
+        return attempt.blocking(() -> 1);
+      }
+
+      @Override
+      public CompletionStage<?> undo(Returns bank, Integer charge, Attempt attempt) {
+        return attempt.blocking(
+            () -> {
+              if (!bank.refusals.isEmpty()) {
+                throw bank.refusals.getFirst();
+              }
+              return charge;
+            });
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, COMPENSATED", "true, COMPENSATING"})
+  void aRefusedUndoOutlastsItsKeyUnlessTheKeyKeepsItRefused(
+      boolean keyChecked, SagaRun.Status end) {
+    Returns bank = new Returns(new ArrayList<>());
+    bank.refusals.add(keyChecked ? Refusal.keyChecked("no funds") : new Refusal("no funds"));
+    Saga<Boolean, Integer> sale =
+        Saga.of(
+            "sale",
+            Boolean.class,
+            plan -> {
+              var charge = plan.step("charge", (kept, done) -> new Returns.Charge());
+              plan.require("kept", (kept, done) -> kept, "it was sent back");
+              return charge;
+            });
+    Service<Returns> service =
+        Service.of("bank", Returns.class, bank).withKeyLifetime(Duration.ofSeconds(10));
+    Sim sim = Sim.of(App.named("shop").saga(sale).service(service));
+    SagaRun<Integer> run = sim.start(sale, "s", false);
+    sim.advance(Duration.ofSeconds(30));
+
+    bank.refusals.clear();
+    sim.advance(Duration.ofMinutes(5));
+
+    assertThat(run.status()).isEqualTo(end);
+  }
 
   @Test
   void aPolicyChangesOnlyThePartsThatItDeclares() {

@@ -7,6 +7,7 @@ import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.HttpAction;
 import dev.skald.api.Service;
+import dev.skald.core.call.outgoing.Accounts;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
@@ -86,6 +87,10 @@ record ActionCode(String serviceName, @Nullable ServiceModel serviceModel, Call 
       throw Failure.wrongBuild(model.name() + " was called as a read, and is none in this build");
     } else if (undoes() && model.onlyReads()) {
       throw Failure.wrongBuild(model.name() + " was applied, and has no undo in this build");
+    } else if (call.id().account() != 0
+        && call.id().account() != Accounts.declaredIn(service().keys())) {
+      throw Failure.wrongBuild(
+          "it follows an effect in another account than this build's Service.withAccount. Go back to that account, or finish it there by hand and resolve it");
     }
     return (Action<Object, Object>) model.codec().fromStore(body());
   }

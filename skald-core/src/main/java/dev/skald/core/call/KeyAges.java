@@ -73,9 +73,10 @@ final class KeyAges {
     return mayHaveAnotherKey(call) || (old && !service.runsRead(call));
   }
 
-  /** An operator may be doing it by hand, and counts on its key to keep it refused. */
+  /** An operator may be doing it by hand, and counts on a refusal that its key keeps. */
   private boolean hasOldRefusal(ServiceQueue service, Call call) {
     return call.id().seenAt() != 0
+        && !call.id().refusedPlainly()
         && !call.mayBeRefused()
         && call.stats().failures() > 0
         && context.time.latest() - call.id().seenAt() >= service.oldestKeyMillis;

@@ -12,6 +12,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import java.util.List;
 
 /**
@@ -75,7 +76,7 @@ final class Outcomes {
         Call tried = call.with(stats.failed(reason).with(stats.progress().refused()));
         failed(
             flight,
-            refused.conclusive() ? outOfDoubt(tried) : tried,
+            refused.conclusive() ? outOfDoubt(tried, refused.keyChecked()) : tried,
             Math.max(wait, restMillis),
             0,
             true,
@@ -119,11 +120,12 @@ final class Outcomes {
   }
 
   /** No attempt was applied, though the service may count the key's life from the first. */
-  private Call outOfDoubt(Call refused) {
+  private Call outOfDoubt(Call refused, boolean keyChecked) {
     Call call = ages.correct(refused);
     ages.end(call);
     AttemptStats stats = call.stats();
-    return call.with(stats.refused()).with(call.id().seenAt(stats.firstAt()));
+    boolean plainly = !keyChecked && context.rows.writes(Format.V7);
+    return call.with(stats.refused()).with(call.id().refused(stats.firstAt(), plainly));
   }
 
   /** Queues the successor as a new call. Its first attempt can be marked in the same batch. */
@@ -133,7 +135,8 @@ final class Outcomes {
     if (listed) {
       listener.stalled(call, "");
     }
-    intake.add(calls.name, call.handedTo(next, context.restores), context.now());
+    Call bound = call.stats().progress().hasEffect() ? calls.boundToAccount(call) : call;
+    intake.add(calls.name, bound.handedTo(next, context.restores), context.now());
   }
 
   /** Format 1 kept the calls that were listed among the other retries. */
@@ -243,7 +246,7 @@ final class Outcomes {
       ServiceQueue calls, Call call, boolean listed, byte[] result, Calls.Listener listener) {
     forget(call, listed);
     listIfInDoubt(calls.name, call, true);
-    listener.applied(calls.name, call, result);
+    listener.applied(calls.name, calls.boundToAccount(call), result);
   }
 
   /**

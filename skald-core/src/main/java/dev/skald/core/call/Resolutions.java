@@ -449,7 +449,7 @@ final class Resolutions {
     outcomes.forget(call, true);
     listener.resolved(call, resolution.choice.findingOn(call));
     if (resolution.applied()) {
-      listener.applied(calls.name, call, resolution.result);
+      listener.applied(calls.name, calls.boundToAccount(call), resolution.result);
     } else if (resolution.choice.makesAnotherCall()) {
       listener.stalled(call, "");
       Call repeat = call.with(statsOfRepeat(calls, call, resolution.choice));

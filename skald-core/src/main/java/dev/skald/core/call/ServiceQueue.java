@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skald.api.KeyPolicy;
 import dev.skald.api.Retry;
+import dev.skald.core.call.outgoing.Accounts;
 import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.channel.StepKey;
@@ -15,6 +16,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.ServiceModel;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.ArrayDeque;
@@ -315,6 +317,14 @@ final class ServiceQueue implements Row {
     }
     ActionModel action = model.action(successor.action());
     return action != null && action.onlyReads() && !progress.hasEffect();
+  }
+
+  /** Notes which account has applied a call's action, if a successor or an undo may follow. */
+  Call boundToAccount(Call applied) {
+    int account = applied.id().account() == 0 ? Accounts.of(applied.stats().progress(), keys()) : 0;
+    return account == 0 || !context.rows.writes(Format.V7)
+        ? applied
+        : applied.with(applied.id().in(account));
   }
 
   KeyPolicy keys() {

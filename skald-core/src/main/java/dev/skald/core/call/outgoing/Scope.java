@@ -30,7 +30,7 @@ public record Scope(@Nullable Map<String, Long> digests) {
    * Holds the {@link #accountOf account}. A scope that lacks it is bound to none, as when its
    * request has only been turned away, or release 0.5.0 saved it.
    */
-  private static final String ACCOUNT = "@";
+  static final String ACCOUNT = "@";
 
   private static final String USER = ":";
   private static final String PARAMETER = "?";
