@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
  * unless the operator has said that it takes the {@linkplain #assumeSameCourse same course}.
  */
 public final class Restores {
-  /** How every release begins the reason of a call that only waits for calls to be released. */
-  public static final String HELD = "it is held since a restore";
+  private static final String HELD = "it is held since a restore, until skald release-calls";
 
   /** Why a call that this {@link #holds} is listed. */
   public static final String IN_DOUBT =
@@ -265,7 +264,7 @@ public final class Restores {
 
   /** Why a call of that epoch may not be sent, or null. */
   public @Nullable String whyHeld(int epoch) {
-    return holds(epoch) ? IN_DOUBT : holdsCalls() ? HELD + ", until skald release-calls" : null;
+    return holds(epoch) ? IN_DOUBT : holdsCalls() ? HELD : null;
   }
 
   /** Tells a restored cluster from every other with the same past, or is 0. */

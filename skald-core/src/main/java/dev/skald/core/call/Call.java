@@ -137,6 +137,11 @@ public record Call(
     return context.rows.require(new Key(item.work()), Call::read);
   }
 
+  /** Whether that listed call is held since a restore, and so has no time for its next attempt. */
+  public static boolean awaitsRelease(StalledWork.Item item) {
+    return ServiceQueue.awaitsRelease(new Key(item.work()));
+  }
+
   /**
    * Its present action as JSON, if a restore has put it in doubt, so that an operator can look it
    * up by what it does. Otherwise, or if that is long, no bytes.

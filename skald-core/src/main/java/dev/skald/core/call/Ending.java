@@ -54,7 +54,9 @@ sealed interface Ending {
     APPLICATION,
     /** This build lacks the action, or can't read it. */
     BUILD,
-    OTHER
+    OTHER,
+    /** It was stopped before its effect, which a lost cluster may have had under another key. */
+    KEY_UNKNOWN
   }
 
   default CallState.Transition transition() {
@@ -91,6 +93,9 @@ sealed interface Ending {
 
   private static Cause causeOf(Throwable cause, boolean metOverload) {
     if (cause instanceof Failure failure) {
+      if (failure.isKeyUnknown()) {
+        return Cause.KEY_UNKNOWN;
+      }
       return failure.needsAnotherBuild() ? Cause.BUILD : Cause.APPLICATION;
     }
     return metOverload ? Cause.OVERLOAD : Cause.OTHER;

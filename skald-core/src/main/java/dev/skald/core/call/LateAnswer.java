@@ -48,8 +48,11 @@ record LateAnswer(long number, long mark, Call call, long tookMillis, Ending end
           out.string(doubt);
         }
       }
-      case Ending.Failed(String reason, Ending.Cause cause, long waitMillis, boolean neverSent) ->
-          out.u8(FAILED).string(reason).u8(cause.ordinal()).varint(waitMillis).bool(neverSent);
+      case Ending.Failed(String reason, Ending.Cause cause, long waitMillis, boolean neverSent) -> {
+        // Format 6 lacks that cause. The successor's own attempt will find it again.
+        Ending.Cause sent = cause == Ending.Cause.KEY_UNKNOWN ? Ending.Cause.APPLICATION : cause;
+        out.u8(FAILED).string(reason).u8(sent.ordinal()).varint(waitMillis).bool(neverSent);
+      }
       case Ending.HandedOver handedOver ->
           throw new IllegalStateException("An action of one request has no successor");
     }

@@ -1,7 +1,6 @@
 package dev.skald.core.call;
 
 import dev.skald.api.Retry;
-import dev.skald.core.backup.Restores;
 import dev.skald.core.call.AskedWaits.Queued;
 import dev.skald.core.call.outgoing.Successor;
 import dev.skald.core.context.Context;
@@ -83,9 +82,7 @@ final class Outcomes {
             false,
             listener);
       }
-      case Ending.Failed failed
-          when failed.cause() == Ending.Cause.APPLICATION
-              && failed.reason().endsWith(Restores.KEY_UNKNOWN) -> {
+      case Ending.Failed failed when failed.cause() == Ending.Cause.KEY_UNKNOWN -> {
         // An attempt that was stopped before any effect must not bar an operator's repeat.
         boolean began = stats.progress().hasEffect();
         Call held =

@@ -237,6 +237,13 @@ final class ServiceQueue implements Row {
     return CallLine.queueOf(lineId(row));
   }
 
+  /** Whether that is the row of a call which {@link AttemptGate} has held since a restore. */
+  static boolean awaitsRelease(Key row) {
+    Input in = row.from(1);
+    in.string();
+    return CallLine.queueOf(in.u8()) == CallQueue.FAILING && in.i64() == Outcomes.FOR_GOOD;
+  }
+
   private static int lineId(Key row) {
     Input in = row.from(1);
     in.string();

@@ -1,6 +1,7 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.backup.Restores;
+import dev.skald.core.call.Call;
 import dev.skald.core.context.Context;
 import dev.skald.core.directory.Sinks;
 import dev.skald.core.request.JsonObject;
@@ -109,6 +110,14 @@ final class CallRelease {
     return new TableWalk(context, Table.STALLED, ROWS_PER_TICK, this::releaseIfFree);
   }
 
+  /** Whether a call waits only for the release. One in doubt still waits once that is forgotten. */
+  private boolean isFree(Call call) {
+    Restores restores = context.restores;
+    return call.onlyReads()
+        || call.epoch() >= restores.latest()
+        || (restores.any() && !restores.holdsDecision(call.epoch(), Long.MIN_VALUE));
+  }
+
   private void releaseIfFree(Key key) {
     StalledWork.Item item = context.rows.get(key, StalledWork.Item::read);
     if (item == null) {
@@ -116,8 +125,7 @@ final class CallRelease {
     }
     boolean sameCourse = context.restores.takesSameCourse();
     if (item.kind() == StalledWork.Kind.CALL) {
-      if (item.reason().contains(Restores.HELD)
-          || (sameCourse && item.reason().endsWith(Restores.IN_DOUBT))) {
+      if (Call.awaitsRelease(item) && (sameCourse || isFree(Call.listedAs(context, item)))) {
         retry.accept(item);
       }
     } else if (sameCourse && Reconciliation.DECISION.matches(item)) {

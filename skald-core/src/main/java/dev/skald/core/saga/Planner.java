@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a plan's functions to learn a saga's next work, or its result. It changes nothing. */
 final class Planner {
   static final int MAX_BRANCHES = 5000;
-  private static final int MAX_CALLS = 100;
+  static final int MAX_CALLS = 100;
   static final int MAX_MESSAGE_BYTES = 4 << 20;
 
   private static final Address SIGNAL = new Address("signal", "");

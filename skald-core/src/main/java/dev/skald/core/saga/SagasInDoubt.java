@@ -4,6 +4,7 @@ import dev.skald.api.Children;
 import dev.skald.api.Plan;
 import dev.skald.api.StepOptions;
 import dev.skald.core.backup.Restores;
+import dev.skald.core.call.Call;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.identity.CallKey;
 import dev.skald.core.usercode.Failure;
@@ -160,12 +161,22 @@ final class SagasInDoubt {
   boolean stopsTime(RunningSaga saga) {
     Restores restores = context.restores;
     if (!restores.doubts(saga.epoch)) {
-      return predatesLoss(saga)
-          && (decisionOf(saga) != null || saga.stalled(true).endsWith(Restores.IN_DOUBT));
+      return predatesLoss(saga) && (decisionOf(saga) != null || hasHeldCall(saga));
     }
     return (restores.recovering() && restores.holds(saga.epoch) && applies(saga))
         || saga.waitsForListedCall()
         || !whyWaiting(saga).isEmpty();
+  }
+
+  private boolean hasHeldCall(RunningSaga saga) {
+    if (!saga.waitsForListedCall()) {
+      return false;
+    }
+    return context
+        .rows
+        .keys(StalledWork.prefix(saga.address, StalledWork.Kind.CALL), Planner.MAX_CALLS)
+        .stream()
+        .anyMatch(key -> Call.awaitsRelease(context.rows.require(key, StalledWork.Item::read)));
   }
 
   /** Call it when an operator has resolved one of a saga's calls. */

@@ -11,37 +11,52 @@ public final class Failure extends Exception {
   private static final long serialVersionUID = 1;
   private static final int MAX_REASON = 500;
   private final ResultCode code;
-  private final boolean needsAnotherBuild;
+  private final Kind kind;
+
+  private enum Kind {
+    PLAIN,
+    NEEDS_ANOTHER_BUILD,
+    KEY_UNKNOWN
+  }
 
   /** {@code code} is the answer for a client that caused it. */
   public Failure(ResultCode code, String reason) {
-    this(code, reason, false);
+    this(code, reason, Kind.PLAIN);
   }
 
-  private Failure(ResultCode code, String reason, boolean needsAnotherBuild) {
+  private Failure(ResultCode code, String reason, Kind kind) {
     super(shorten(reason), null, false, false);
     this.code = code;
-    this.needsAnotherBuild = needsAnotherBuild;
+    this.kind = kind;
   }
 
   /** This build lacks the work's code, or can't read its data. */
   public static Failure wrongBuild(String reason) {
-    return new Failure(ResultCode.FAILED, reason, true);
+    return new Failure(ResultCode.FAILED, reason, Kind.NEEDS_ANOTHER_BUILD);
   }
 
   /** The work needs a part of the application that a deploy has not brought to every node. */
   public static Failure duringDeploy(String reason) {
-    return new Failure(ResultCode.BUSY, reason, true);
+    return new Failure(ResultCode.BUSY, reason, Kind.NEEDS_ANOTHER_BUILD);
   }
 
   /** The runtime can't do the work just now, through no fault of the application. */
   public static Failure notNow(String reason) {
-    return new Failure(ResultCode.BUSY, reason, true);
+    return new Failure(ResultCode.BUSY, reason, Kind.NEEDS_ANOTHER_BUILD);
   }
 
   /** Whether it says nothing about the work itself, which must then wait rather than be refused. */
   public boolean needsAnotherBuild() {
-    return needsAnotherBuild;
+    return kind == Kind.NEEDS_ANOTHER_BUILD;
+  }
+
+  /** A call may not have its effect, since a lost cluster may have had that under another key. */
+  public static Failure keyUnknown(String reason) {
+    return new Failure(ResultCode.FAILED, reason, Kind.KEY_UNKNOWN);
+  }
+
+  public boolean isKeyUnknown() {
+    return kind == Kind.KEY_UNKNOWN;
   }
 
   /** A reason of a size that can be stored. */

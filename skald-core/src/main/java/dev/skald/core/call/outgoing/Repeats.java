@@ -99,8 +99,7 @@ public record Repeats(CallProgress progress, KeyPolicy keys, String actionKey, b
     }
     if (restored && !progress.blocked() && (!underKey || lookedUp)) {
       String why = underKey ? "follows a look-up" : "chooses its own keys";
-      throw new Failure(
-          ResultCode.FAILED, "Its blocking code " + why + ", so " + Restores.KEY_UNKNOWN);
+      throw keyUnknown("Its blocking code " + why);
     }
   }
 
@@ -119,13 +118,17 @@ public record Repeats(CallProgress progress, KeyPolicy keys, String actionKey, b
         .formatted(first, second);
   }
 
-  private @Nullable String whyNotFirst(SavedRequest fresh, boolean lookedUp) {
+  private static Failure keyUnknown(String why) {
+    return Failure.keyUnknown(why + ", so " + Restores.KEY_UNKNOWN);
+  }
+
+  private @Nullable String whyNotFirst(SavedRequest fresh, boolean lookedUp) throws Failure {
     if (progress.effects() > 0) {
       return secondEffect(fresh.summary());
     } else if (restored && !fresh.key().contains(actionKey)) {
-      return "A request has a key of its own, so " + Restores.KEY_UNKNOWN;
+      throw keyUnknown("A request has a key of its own");
     } else if (restored && lookedUp) {
-      return "A request follows a look-up, so " + Restores.KEY_UNKNOWN;
+      throw keyUnknown("A request follows a look-up");
     } else if (fresh.headLength() > MOST_HEAD_CHARS) {
       return "A request's host, path, key and content type may have %d characters"
           .formatted(MOST_HEAD_CHARS);
