@@ -30,6 +30,7 @@ import dev.skald.node.security.CertificateWatch;
 import dev.skald.node.security.Tls;
 import dev.skald.node.security.TokenFile;
 import dev.skald.node.storage.NodeStorage;
+import dev.skald.node.thread.Chore;
 import dev.skald.node.webhook.Webhooks;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.Future;
@@ -382,7 +383,7 @@ final class Node {
         TimeUnit.MILLISECONDS);
     chores.scheduleWithFixedDelay(chore(() -> FileBudget.apply(server)), 0, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
-        () -> certificates.warnings(Instant.now()).forEach(LOG::warn), 0, 1, TimeUnit.DAYS);
+        chore(() -> certificates.warnings(Instant.now()).forEach(LOG::warn)), 0, 1, TimeUnit.DAYS);
     return chores;
   }
 
@@ -449,15 +450,8 @@ final class Node {
     LOG.error("The thread {} failed", thread.getName(), cause);
   }
 
-  /** An executor would swallow the error, and never run the chore again. */
   private static Runnable chore(Runnable work) {
-    return () -> {
-      try {
-        work.run();
-      } catch (OutOfMemoryError exhausted) {
-        halt(exhausted);
-      }
-    };
+    return new Chore(work, Node::halt);
   }
 
   /** After a failure that nobody expected, memory can't be trusted, but the disk can. */

@@ -64,7 +64,9 @@ final class Shipper implements AutoCloseable {
         ready.acquire();
         Thread.sleep(GATHER_MILLIS);
       }
-    } catch (IOException | RuntimeException failure) {
+    } catch (OutOfMemoryError haltsTheNode) {
+      throw haltsTheNode;
+    } catch (IOException | RuntimeException | Error failure) {
       if (thread.isInterrupted()) {
         throw new InterruptedException();
       }

@@ -71,7 +71,10 @@ public final class Watchdog implements AutoCloseable {
         loops.stream()
             .map(loop -> new Watch(loop, null))
             .collect(Collectors.toCollection(ArrayList::new));
-    thread = Thread.ofPlatform().name("skald-watchdog").daemon().start(() -> run(loops, watches));
+    // Without it, one handler that never returns would hold its loop for good. So its failure is
+    // fatal.
+    Runnable watching = () -> loops.getFirst().guarded(() -> run(loops, watches));
+    thread = Thread.ofPlatform().name("skald-watchdog").daemon().start(watching);
   }
 
   private void run(List<Reactor> loops, List<Watch> watches) {

@@ -1,2 +1,2 @@
-/** How the kernel schedules a node's threads. */
+/** How a node's threads are scheduled, and how they outlive their work's failures. */
 package dev.skald.node.thread;
