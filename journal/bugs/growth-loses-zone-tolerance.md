@@ -12,7 +12,7 @@ So an announcement counts at most one newcomer. The Spin model already counted s
 
 **Cost.** The leader sends two copies at once, under the same pace.
 
-**Tests.** `ZonesTest.aZoneMayBeLostAsSoonAsAShardHasMoreThanThreeCopies`, `ZoneSafetyTest`, and the Spin searches `3-to-5` (1,958,541 states) and `heal-3-to-5` (32,746). The seeded simulation's resizes now take this path.
+**Tests.** `ZonesTest.aZoneMayBeLostAsSoonAsAShardHasMoreThanThreeCopies`, `ZoneSafetyTest`, and the Spin searches `3-to-5` (1,958,541 states), `3-to-5-elect` (260,175), `heal-3-to-5` (32,746) and `heal-3-to-5-elect` (326,430). A search with both an election and a restart was stopped unfinished after 17 minutes. The seeded simulation's resizes now take this path.
 
 **Wrong guess.** `heal-3-to-5` failed at first. It had killed two of the three old members, which no group of three bears. The search now picks only deaths that the old group can bear, such as one member and one newcomer.
 

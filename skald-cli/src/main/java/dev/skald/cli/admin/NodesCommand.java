@@ -52,6 +52,10 @@ public class NodesCommand extends ClusterCommand {
             + " shards, "
             + (answer.path("settled").asBoolean() ? "settled" : progress)
             + ".");
+    int exposed = answer.path("exposedShards").asInt(0);
+    if (exposed > 0) {
+      screen.line(exposed + " lack a working replica, or have yet to be spread over the zones.");
+    }
     showRedundancy(answer, screen);
     Rebalancing.show(Rebalancing.of(answer), screen);
     int crowded = answer.path("crowdedShards").asInt();

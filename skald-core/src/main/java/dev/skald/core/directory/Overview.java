@@ -21,8 +21,10 @@ import java.util.function.IntUnaryOperator;
 /**
  * The directory's answer to an operator.
  *
- * @param settled whether every shard has a leader, no node has still to be emptied, and nothing
- *     more can be improved for now
+ * @param settled whether it is {@code idle}, and no shard is exposed
+ * @param idle whether every shard has a leader, no node has still to be emptied, and nothing more
+ *     can be improved for now
+ * @param exposedShards how many lack a working copy, or have more in a zone than they need to
  * @param rebuildsHeld whether so many nodes are silent that none is rebuilt unasked
  * @param crowdedShards how many would stop with one machine, one rack or one zone
  * @param movesLeft how many replicas the present plan has still to copy, or drains to move if that
@@ -34,6 +36,8 @@ import java.util.function.IntUnaryOperator;
  */
 public record Overview(
     boolean settled,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean idle,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int exposedShards,
     boolean rebuildsHeld,
     int shards,
     int crowdedShards,
@@ -122,7 +126,7 @@ public record Overview(
             .mapToInt(n -> held.get(n.id()).size())
             .sum();
     int movesLeft = Math.max(toEmpty, rebalancer.copiesLeft(state.topology()));
-    boolean settled =
+    boolean done =
         rebalancer.hasPlanned(state)
             && orders.isEmpty()
             && state.givenUp().isEmpty()
@@ -130,8 +134,23 @@ public record Overview(
             && state.live().stream().noneMatch(n -> state.nodes().get(n).state() == State.JOINING)
             && state.nodes().stream()
                 .allMatch(n -> !EMPTYING.contains(n.state()) || held.get(n.id()).isEmpty());
+    int leastExcess =
+        Zones.of(state.members().stream().map(NodeSpec::zone).toList(), state.copies())
+            .leastExcess();
+    int exposed =
+        (int)
+            shards.stream()
+                .filter(
+                    shard ->
+                        shard.nodes().size() < state.copies()
+                            || !alive.containsAll(shard.nodes())
+                            || !idle.apply(shard).isEmpty()
+                            || ClusterState.excessIn(state.clashes(shard.nodes())) > leastExcess)
+                .count();
     return new Overview(
-        settled,
+        done && exposed == 0,
+        done,
+        exposed,
         planning && state.massLoss(),
         shards.size(),
         (int) shards.stream().filter(state::crowded).count(),

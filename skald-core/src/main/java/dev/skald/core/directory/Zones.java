@@ -79,7 +79,8 @@ public final class Zones {
   /** Whether so many copysets could use this node, even without the others that are taken. */
   boolean scarce(NodeSpec node, List<NodeSpec> taken, int sets) {
     long gone = taken.stream().filter(other -> other.zone().equals(node.zone())).count();
-    return node.zone().isEmpty() || sizes.getOrDefault(node.zone(), 0) - gone <= sets * limit;
+    return node.zone().isEmpty()
+        || sizes.getOrDefault(node.zone(), 0) - gone <= (long) sets * limit;
   }
 
   /** How many of the nodes so many copysets can take with no excess. */

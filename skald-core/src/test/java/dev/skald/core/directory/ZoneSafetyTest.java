@@ -64,6 +64,20 @@ class ZoneSafetyTest {
   }
 
   @Test
+  void aClusterIsNotSettledWhileAShardLacksACopy() {
+    PaperCluster cluster = new PaperCluster(3, Site::inThreeZones);
+    cluster.settle();
+    assertThat(cluster.overview().settled()).isTrue();
+
+    cluster.dead.add(2);
+    cluster.settle();
+
+    assertThat(cluster.overview().idle()).isTrue();
+    assertThat(cluster.overview().settled()).isFalse();
+    assertThat(cluster.overview().exposedShards()).isEqualTo(9);
+  }
+
+  @Test
   void theOperatorIsWarnedOnlyIfNoLayoutIsSafe() {
     assertThat(Zones.warning(List.of("a", "a", "a", "b", "c"), 3)).isEmpty();
     assertThat(Zones.warning(List.of("a", "a", "a", "b", "c"), 5)).isPresent();

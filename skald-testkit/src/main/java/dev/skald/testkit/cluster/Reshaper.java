@@ -127,7 +127,7 @@ public final class Reshaper {
     long end = cluster.time().micros() + limitMillis * 1000;
     int calm = 0;
     while (calm < 4 && cluster.time().micros() < end) {
-      calm = look().filter(Overview::settled).isPresent() ? calm + 1 : 0;
+      calm = look().filter(Overview::idle).isPresent() ? calm + 1 : 0;
       cluster.time().runFor(LOOK_MILLIS);
     }
     return calm == 4;

@@ -112,7 +112,7 @@ public enum Fault {
     Call nodes = Call.get("/v1/admin/nodes");
     if (!Pause.until(
         REBUILT_SECONDS,
-        () -> cluster.admin().send(survivor, nodes).json().path("settled").asBoolean(false))) {
+        () -> cluster.admin().send(survivor, nodes).json().path("idle").asBoolean(false))) {
       throw new IllegalStateException("The lost zone's copies were not rebuilt");
     }
   }
