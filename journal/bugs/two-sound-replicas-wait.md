@@ -9,3 +9,6 @@ Any rule that serves after the power cut therefore loses a confirmed write, with
 `EXCLUDED_ACKS` and `EXCLUDED_VOTES` are that rule, and Spin finds that each breaks the proof. Doing without such proofs would end this wait, but a shard would then stop at every restart while a node is dead, which is far more common.
 
 Five copies would end both. Until then `skald assume-lost` does.
+
+**The planned restart was looked at again for 0.7.0, and not built.** [Its model](../five-copies.md#a-planned-restart-with-three-copies) is safe, but its search for dead ends leaves no member out. With exclusions switched on, that search fails.
+By argument, that is the second wait above: a JVM takes longer to restart than the 1.5 s after which its replicas are left out, and no witness helps after that. So the design would cover only a death in those first moments, of the one peer that is not the witness.

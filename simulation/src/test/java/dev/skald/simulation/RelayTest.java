@@ -13,7 +13,6 @@ import dev.skald.simulation.load.Provider.Mood;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
-import dev.skald.testsupport.OpenBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -270,12 +269,7 @@ class RelayTest {
           stage.time.runFor(15_000);
 
           assertTripCompletes(stage, 2);
-          OpenBug.expect(
-              "a node that restarts while one of its links is cut stays unhealthy",
-              () -> assertThat(restarted.saysHealthy()).isTrue(),
-              () ->
-                  assertThat(stage.cluster.status(restarted).toString())
-                      .contains("waiting to hear from [n3]"));
+          assertThat(restarted.saysHealthy()).isTrue();
         });
   }
 

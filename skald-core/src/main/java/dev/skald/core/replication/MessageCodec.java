@@ -7,6 +7,7 @@ import dev.skald.core.replication.RaftMessage.AppendAccepted;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.core.replication.RaftMessage.AppendRejected;
 import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.replication.RaftMessage.Detour;
 import dev.skald.core.replication.RaftMessage.Found;
 import dev.skald.core.replication.RaftMessage.Lagging;
 import dev.skald.core.replication.RaftMessage.Offer;
@@ -62,7 +63,8 @@ final class MessageCodec {
     FOUND,
     TAIL,
     TAIL_ANSWER,
-    RUN_REPORT
+    RUN_REPORT,
+    DETOUR
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -101,6 +103,7 @@ final class MessageCodec {
       case SteppedDown m -> start(out, Kind.STEPPED_DOWN).i32(m.term());
       case Probe m -> start(out, Kind.PROBE).i64(m.nonce());
       case Report m -> put(out, m);
+      case Detour m -> write(m.message(), start(out, Kind.DETOUR).varint(m.from()).varint(m.to()));
       case Lagging m -> start(out, Kind.LAGGING).i32(m.term()).u8(LAGS.indexOf(m.lag()));
       case Seek m -> start(out, Kind.SEEK).varint(m.member());
       case Found m -> start(out, Kind.FOUND).varint(m.member());
@@ -119,8 +122,12 @@ final class MessageCodec {
 
   /** Reads all that is left of {@code in}, or throws {@link MalformedException}. */
   static RaftMessage read(Input in) {
+    return read(in.oneOf(KINDS), in);
+  }
+
+  private static RaftMessage read(Kind kind, Input in) {
     RaftMessage message =
-        switch (in.oneOf(KINDS)) {
+        switch (kind) {
           case APPEND -> append(in);
           case ACCEPTED ->
               new AppendAccepted(term(in), number(in), number(in), in.oneOf(READINESSES));
@@ -141,6 +148,7 @@ final class MessageCodec {
                   in.bool(),
                   in.bool(),
                   new Report.Run(in.i64(), in.bool(), in.bool()));
+          case DETOUR -> detour(in);
           case LAGGING -> new Lagging(term(in), LAGS.get(Math.min(in.u8(), LAGS.size() - 1)));
           case SEEK -> new Seek(in.varint());
           case FOUND -> new Found(in.varint());
@@ -152,6 +160,16 @@ final class MessageCodec {
         };
     require(in.remaining() == 0, "bytes follow the message");
     return message;
+  }
+
+  private static Detour detour(Input in) {
+    int from = in.varint();
+    int to = in.varint();
+    Kind kind = in.oneOf(KINDS);
+    require(
+        kind == Kind.PROBE || kind == Kind.REPORT || kind == Kind.RUN_REPORT,
+        "only probes and reports take a detour");
+    return new Detour(from, to, read(kind, in));
   }
 
   private static AppendEntries append(Input in) {

@@ -71,6 +71,9 @@ sealed interface RaftMessage {
   /** A replica that has just started asks what its peer has. */
   record Probe(long nonce) implements RaftMessage {}
 
+  /** A {@link Probe} or a {@link Report} that a third member passes on, around a failed link. */
+  record Detour(int from, int to, RaftMessage message) implements RaftMessage {}
+
   /**
    * Answers a {@link Probe}. It may overstate, but never understates.
    *

@@ -11,6 +11,7 @@ import dev.skald.core.replication.RaftMessage.AppendAccepted;
 import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.core.replication.RaftMessage.AppendRejected;
 import dev.skald.core.replication.RaftMessage.Chunk;
+import dev.skald.core.replication.RaftMessage.Detour;
 import dev.skald.core.replication.RaftMessage.Found;
 import dev.skald.core.replication.RaftMessage.Lagging;
 import dev.skald.core.replication.RaftMessage.Offer;
@@ -130,21 +131,32 @@ public final class RaftReplica implements Replica {
             || message instanceof AppendRejected
             || message instanceof Pull;
     if (!context.outlived() && (reply || context.peers.contains(node))) {
-      context.handle(() -> take(node, message));
+      context.handle(() -> take(node, node, message));
     }
   }
 
-  private void take(int node, RaftMessage message) {
+  private void takeDetour(int via, Detour detour) {
+    if (detour.to() == context.node && context.peers.contains(detour.from())) {
+      take(detour.from(), via, detour.message());
+    } else if (detour.from() == via && context.peers.contains(detour.to())) {
+      context.send(detour.to(), detour);
+    }
+  }
+
+  /** {@code via} is the member that passed the message on, or else its sender. */
+  private void take(int node, int via, RaftMessage message) {
     guard.heard(node);
-    if (message instanceof Probe probe) {
-      startup.answer(node, probe, raft);
+    if (message instanceof Detour detour) {
+      takeDetour(node, detour);
+    } else if (message instanceof Probe probe) {
+      startup.answer(node, via, probe, raft);
       ifLeading(leading -> leading.progress(node).restarted());
       suspect(node); // A leader that probes has restarted.
       if (newGroup() && raft != null && raft.leader() == NOBODY) {
         raft.campaignSoon(); // The peer has only now started, and missed any earlier request.
       }
     } else if (message instanceof Report report) {
-      startup.take(node, report, raft);
+      startup.take(node, via, report, raft);
       context.warmPeer |= report.warm();
     } else if (message instanceof Tail tail) {
       startup.take(node, tail, raft, leastTerm.applyAsInt(tail.append().entries()));
@@ -276,8 +288,8 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public boolean cannotExport() {
-    return context.exports.failing();
+  public boolean holdsUpCopies() {
+    return context.exports.failing() || startup.strandsAPeer();
   }
 
   @Override

@@ -25,6 +25,9 @@ public interface Replica {
 
   /** What a replica needs from its shard. The shard may call the replica back from any of these. */
   interface Owner {
+    /** Whether every member reads that format. */
+    boolean writes(int format);
+
     /** Whether an empty replica may be one that missed a split or a move, and has lost nothing. */
     default boolean mayStartEmpty() {
       return false;
@@ -240,8 +243,11 @@ public interface Replica {
   /** Says whether this node would rather not lead. It then campaigns last, and tells its leader. */
   void setReluctant(boolean reluctant);
 
-  /** Whether its store has failed to give a snapshot, and has given none since. */
-  boolean cannotExport();
+  /**
+   * Whether a peer might not catch up with it as leader: its last snapshot failed, or a peer that
+   * has started can't reach it.
+   */
+  boolean holdsUpCopies();
 
   /** Gives the members in the order in which they should campaign. */
   void setSuccession(List<Integer> members);

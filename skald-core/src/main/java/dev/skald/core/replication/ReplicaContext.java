@@ -176,6 +176,11 @@ final class ReplicaContext {
     }
   }
 
+  /** See {@link Replica.Owner#writes}. */
+  boolean writes(int format) {
+    return owner.writes(format);
+  }
+
   /** See {@link Replica.Owner#mayStartEmpty}. */
   boolean mayStartEmpty() {
     return owner.mayStartEmpty();

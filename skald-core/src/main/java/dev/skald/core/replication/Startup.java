@@ -1,10 +1,12 @@
 package dev.skald.core.replication;
 
 import dev.skald.core.port.Position;
+import dev.skald.core.replication.RaftMessage.Detour;
 import dev.skald.core.replication.RaftMessage.Probe;
 import dev.skald.core.replication.RaftMessage.Report;
 import dev.skald.core.replication.RaftMessage.Tail;
 import dev.skald.core.replication.RaftMessage.TailAnswer;
+import dev.skald.model.wire.Format;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,15 @@ final class Startup {
   private final TailReceiver tailReceiver;
   private final Set<Integer> probedBack = new HashSet<>();
   private final Map<Integer, Probe> answeredEarly = new TreeMap<>();
+  private final Map<Integer, Integer> probedVia = new TreeMap<>();
+
+  /** The peers that have answered directly. */
+  private final Set<Integer> linked = new HashSet<>();
+
+  /** From then on, any other is asked through the rest too. */
+  private final long detoursAt;
+
+  private long strandsUntil = Long.MIN_VALUE;
 
   /** Set exactly in the phase {@link Phase#PROBING}. */
   private @Nullable RaftLog recovered;
@@ -54,6 +65,7 @@ final class Startup {
   Startup(ReplicaContext context, RestartGuard guard) {
     this.context = context;
     this.guard = guard;
+    detoursAt = context.now() + Timing.EXCLUSION;
     tailReceiver = new TailReceiver(context, guard);
   }
 
@@ -129,11 +141,32 @@ final class Startup {
   void tick() {
     if (!guard.caughtUp() && !context.learner) {
       context.broadcast(guard.inquiry.probe());
+      if (context.now() >= detoursAt && context.writes(Format.V7)) {
+        context.peers.stream()
+            .filter(peer -> !linked.contains(peer))
+            .forEach(this::probeThroughOthers);
+      }
     }
   }
 
+  /** Only the link to the peer may have failed, and then the others never leave it out. */
+  private void probeThroughOthers(int peer) {
+    Detour detour = new Detour(context.node, peer, guard.inquiry.probe());
+    context.peers.stream().filter(via -> via != peer).forEach(via -> context.send(via, detour));
+  }
+
+  /** Goes back by the way that the peer's last probe came. */
+  private void reply(int peer, Report report) {
+    int via = probedVia.getOrDefault(peer, peer);
+    context.send(via, via == peer ? report : new Detour(context.node, peer, report));
+  }
+
   /** Answers a peer that has started. {@code raft} is null until this replica has joined. */
-  void answer(int peer, Probe probe, @Nullable Raft raft) {
+  void answer(int peer, int via, Probe probe, @Nullable Raft raft) {
+    probedVia.put(peer, via);
+    if (via != peer) {
+      strandsUntil = context.now() + Timing.EXCLUSION;
+    }
     RaftLog log = raft != null ? raft.log : recovered;
     if (log != null) {
       report(peer, probe, log);
@@ -142,7 +175,7 @@ final class Startup {
       // Had the node lost its map, such a term could belong to a later group. The log will tell.
       if (!guard.asksInRounds()
           && context.log.term() - context.store.position().term() < Replica.TERMS_BETWEEN_GROUPS) {
-        context.send(peer, upperBound(probe));
+        reply(peer, upperBound(probe));
       }
     }
     if (guard.inquiry.unheard().contains(peer) && probedBack.add(peer)) {
@@ -150,7 +183,15 @@ final class Startup {
     }
   }
 
-  void take(int peer, Report report, @Nullable Raft raft) {
+  /** Whether a peer that has yet to catch up has no link to this replica. */
+  boolean strandsAPeer() {
+    return context.now() < strandsUntil;
+  }
+
+  void take(int peer, int via, Report report, @Nullable Raft raft) {
+    if (via == peer) {
+      linked.add(peer);
+    }
     Probe asked = guard.inquiry.probe();
     if (raft != null) {
       guard.inquiry.recovered(raft.log.last(), raft.log.inSync.provenOut());
@@ -207,11 +248,11 @@ final class Startup {
     // The sender of a tail would clear its log on the strength of a report that it goes by.
     boolean kept = tailReceiver.synced();
     if (!guard.asksInRounds()) {
-      context.send(peer, new Report(probe.nonce(), term, last, proof, sound() && kept, warm, null));
+      reply(peer, new Report(probe.nonce(), term, last, proof, sound() && kept, warm, null));
     } else if (kept) {
       var run = new Report.Run(guard.run, guard.caughtUp(), !last.equals(log.last()));
       boolean sound = sound() && (guard.caughtUp() || !beganEmpty);
-      context.send(peer, new Report(probe.nonce(), term, last, proof, sound, warm, run));
+      reply(peer, new Report(probe.nonce(), term, last, proof, sound, warm, run));
     }
   }
 

@@ -540,6 +540,11 @@ final class Shard implements Replica.Owner {
   }
 
   @Override
+  public boolean writes(int format) {
+    return env.clusterMap().agreement().writes(format);
+  }
+
+  @Override
   public boolean mayStartEmpty() {
     return spec.epoch() > 0 && !env.rejoinPacer().refilling();
   }

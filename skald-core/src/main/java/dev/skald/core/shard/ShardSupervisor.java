@@ -223,10 +223,10 @@ final class ShardSupervisor {
     with(open -> open.tick(willingnessOf(open, willingness), loopLoad));
   }
 
-  /** No copy of a shard can be made while its leader's store gives no snapshot. */
+  /** A replica from which no copy could be made leaves the leading to others. */
   private Willingness willingnessOf(Shard open, Willingness ofNode) {
     return ofNode == Willingness.WILLING
-            && (store.trouble() != null || open.replica().cannotExport())
+            && (store.trouble() != null || open.replica().holdsUpCopies())
         ? Willingness.RELUCTANT
         : ofNode;
   }

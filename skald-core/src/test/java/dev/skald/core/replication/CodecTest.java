@@ -109,7 +109,7 @@ class CodecTest {
   }
 
   private static RaftMessage message(Cases any) {
-    return switch (any.below(15)) {
+    return switch (any.below(16)) {
       case 0 -> append(any, 0);
       case 1 ->
           new AppendAccepted(term(any), number(any), number(any), any.oneOf(Readiness.values()));
@@ -127,6 +127,7 @@ class CodecTest {
       case 11 -> pull(any);
       case 12 -> new RaftMessage.Tail(any.anyLong(), append(any, 1));
       case 13 -> new RaftMessage.TailAnswer(any.anyLong(), any.flag());
+      case 14 -> new RaftMessage.Detour(any.below(9), any.below(9), report(any));
       default -> new Chunk(pull(any), any.bytes(20));
     };
   }

@@ -90,7 +90,12 @@ class RestartTest {
     assertThat(sent)
         .filteredOn(packet -> packet.from() == 1)
         .isNotEmpty()
-        .allMatch(packet -> packet.message() instanceof Probe);
+        .map(
+            packet ->
+                packet.message() instanceof RaftMessage.Detour detour
+                    ? detour.message()
+                    : packet.message())
+        .allMatch(message -> message instanceof Probe);
     assertThat(group.run(1).replica.describe()).isEqualTo("waiting to hear from [n3]");
   }
 

@@ -103,6 +103,11 @@ final class Run implements Loop, Replica.Owner {
   }
 
   @Override
+  public boolean writes(int format) {
+    return true;
+  }
+
+  @Override
   public boolean mayStartEmpty() {
     return machine.mayStartEmpty;
   }
