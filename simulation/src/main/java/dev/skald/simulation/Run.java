@@ -79,6 +79,8 @@ final class Run {
   /** Four seeds in this many keep a continuous archive, and restore each of its seconds. */
   private static final int ARCHIVE_EVERY = 11;
 
+  private static final long MOST_COLD_MILLIS = 5000;
+
   /** About how long a slow trio comes before the other faults. */
   private static final long SLOW_TRIO_MILLIS = 8000;
 
@@ -133,6 +135,7 @@ final class Run {
     }
     time = world.time();
     random = world.cluster().newRandom();
+    world.cluster().startCold(MOST_COLD_MILLIS);
     nemesis = new Nemesis(world.cluster(), recipe.faults(), recipe.faultGapMillis());
     operator = new Operator(world.client(), world.cluster());
   }

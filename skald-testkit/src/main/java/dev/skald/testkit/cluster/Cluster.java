@@ -8,6 +8,7 @@ import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.directory.FirstPlacement;
+import dev.skald.core.environment.RejoinPacer;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.shard.ShardStatus;
@@ -21,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class Cluster {
   private boolean checksReplays;
   private Consumer<ShardSpec> onChange = shard -> {};
   private Consumer<Node> onStart = node -> {};
+  private LongSupplier coldMillis = () -> 0;
 
   /**
    * Formats the disks and starts every node.
@@ -158,7 +161,19 @@ public final class Cluster {
     nodes.stream().filter(Node::up).forEach(action);
   }
 
+  /** From now on, each process that starts is cold for up to so long, as a real one is. */
+  public void startCold(long mostMillis) {
+    SplittableRandom spells = newRandom();
+    coldMillis = () -> spells.nextLong(mostMillis);
+  }
+
   void starting(Node node) {
+    long millis = coldMillis.getAsLong();
+    if (millis > 0) {
+      RejoinPacer pacer = node.host().rejoinPacer();
+      pacer.setCold(true);
+      time().afterMillis(millis, () -> pacer.setCold(false));
+    }
     onStart.accept(node);
   }
 
