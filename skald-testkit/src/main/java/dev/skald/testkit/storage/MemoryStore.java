@@ -281,13 +281,13 @@ final class MemoryStore implements Store {
         });
   }
 
-  /** Queues a step of a snapshot, which is never tried again. */
   /** A checkpoint that waits for room is given up, as it would hold up the deletion. */
   void drop(Runnable done) {
     dropped = true;
     discard(done);
   }
 
+  /** Queues a step of a snapshot, which is never tried again. */
   private void once(Runnable job) {
     process.snapshotSteps++;
     submit(
