@@ -1,12 +1,15 @@
 package dev.skald.kafka;
 
-import dev.skald.client.Transport;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skald.kafka.SinkNotes.Note;
+import dev.skald.model.wire.SinkMarks.Mark;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,12 +17,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether a task may take a partition's records. There are two conditions.
  *
- * <p>The sink's settings are those that it last ran with, or the operator has allowed the change.
- * Under others, a replayed record could become another call.
+ * <p>The sink's settings are those that it last ran with, or {@link SettingsChange} grants them.
  *
  * <p>The cluster is in the history in which the sink began. A later history may lack records whose
- * offsets are committed. There a partition goes on only once a task has seen it start at offset 0,
- * or at an offset that the operator set in that history.
+ * offsets are committed. There a partition goes on only from an offset that every shard has in its
+ * {@link SettledMarks}, or with the operator's leave.
  */
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
@@ -47,44 +49,15 @@ final class Admission {
   /** The history that the sink began in, once its settings have been accepted. */
   private @Nullable String began;
 
+  private volatile Map<String, Mark> floors = Map.of();
+
+  /** The offsets below which the present history has lost nothing, once they have been needed. */
+  private @Nullable Map<String, Long> intact;
+
   Admission(SinkConfig config, SinkNotes notes, HistoryWatch history) {
     this.config = config;
     this.notes = notes;
     this.history = history;
-  }
-
-  /**
-   * Notes the offsets that an operator has asked for. Connect sets them only afterwards, and may
-   * fail to, so this admits nothing by itself. With none to alter, the sink has committed none.
-   */
-  static void expect(SinkConfig config, Map<TopicPartition, @Nullable Long> offsets) {
-    try (Transport transport = new Transport(config.options())) {
-      SinkNotes notes = new SinkNotes(transport, config.name);
-      String present = HistoryWatch.present(transport);
-      if (present == null) {
-        LOG.warn("Skald is not ready to be told that the sink's offsets are being set");
-      } else if (offsets.isEmpty()) {
-        notes.history().write(present);
-      } else if (!notes.history().read(present).equals(present)) {
-        for (var set : offsets.entrySet()) {
-          Long offset = set.getValue();
-          Note note = notes.partition(set.getKey());
-          if (offset != null && !note.read(setTo(offset, present)).equals(present)) {
-            note.write(setTo(offset, present));
-          }
-        }
-      }
-    } catch (ExecutionException failure) {
-      // The cluster may be gone, and about to be restored. If it is not, its tasks will object.
-      LOG.warn("Could not tell Skald that the sink's offsets are being set", failure);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new ConnectException(e);
-    }
-  }
-
-  private static String setTo(long offset, String history) {
-    return "offset " + offset + " in " + history;
   }
 
   /** Hears where the partition is. Only the first offset of each assignment counts. */
@@ -103,6 +76,15 @@ final class Admission {
     return admitsAll || (start != null && start.admitted);
   }
 
+  /** Whether a record of an admitted partition was settled under the sink's earlier settings. */
+  boolean isBelowFloor(TopicPartition partition, SinkRecord record) {
+    Mark floor = floors.isEmpty() ? null : floors.get(partition.toString());
+    // The time tells it from a record of a topic that has been made again.
+    return floor != null
+        && record.originalKafkaOffset() < floor.offset()
+        && requireNonNullElse(record.timestamp(), 0L) <= floor.time();
+  }
+
   void failIfRefused() {
     if (objection != null) {
       throw new ConnectException(objection);
@@ -116,6 +98,8 @@ final class Admission {
         try {
           decide();
           errors = 0;
+        } catch (Objection refused) {
+          objection = refused.getMessage();
         } catch (ExecutionException failure) {
           Outcome outcome = Outcome.of(failure);
           if (!outcome.passing() && ++errors == MOST_ERRORS) {
@@ -131,12 +115,11 @@ final class Admission {
     }
   }
 
-  private void decide() throws ExecutionException, InterruptedException {
+  private void decide() throws Objection, ExecutionException, InterruptedException {
     String present = history.own();
+    ShardLists shards = new ShardLists(notes.transport(), present);
     if (began == null) {
-      if (!acceptsSettings()) {
-        return;
-      }
+      floors = new SettingsChange(config, notes, shards).admit();
       began = notes.history().read(present);
     }
     if (began.equals(present)) {
@@ -145,45 +128,46 @@ final class Admission {
     }
     for (var each : starts.entrySet()) {
       if (!each.getValue().admitted) {
-        judge(each.getKey(), each.getValue(), present);
+        judge(each.getKey(), each.getValue().offset, shards);
+        each.getValue().admitted = true;
       }
     }
   }
 
-  /** A note that holds no digest was made after a loss, for a sink that had none. */
-  private boolean acceptsSettings() throws ExecutionException, InterruptedException {
-    String digest = config.digest();
-    String last = notes.settings().read(digest);
-    if (last.equals(digest)) {
-      return true;
-    }
-    String leave = last + ":" + digest;
-    if (SinkConfig.isDigest(last) && !leave.equals(config.getString(SinkConfig.ALLOW_CHANGE))) {
-      objection =
-          ("The sink's object, saga, handlers, converters or transforms have changed, so a record"
-                  + " that is read again could be applied again. Run it with its earlier settings, and"
-                  + " stop it, so that it commits its offsets. Then change them, and set %s to %s")
-              .formatted(SinkConfig.ALLOW_CHANGE, leave);
-      return false;
-    }
-    notes.settings().write(digest);
-    return true;
-  }
-
-  private void judge(TopicPartition partition, Start start, String present)
-      throws ExecutionException, InterruptedException {
+  private void judge(TopicPartition partition, long start, ShardLists shards)
+      throws Objection, ExecutionException, InterruptedException {
+    String present = shards.history();
     Note note = notes.partition(partition);
-    String noted = note.read("no offset");
-    if (noted.equals(present)) {
-      start.admitted = true;
-    } else if (start.offset == 0 || noted.equals(setTo(start.offset, present))) {
-      note.write(present);
-      start.admitted = true;
-    } else {
-      objection =
-          ("Skald's history has changed from %s to %s, so it may have lost records whose offsets are"
-                  + " committed. %s is at offset %d, which nobody has set since. %s")
-              .formatted(began, present, partition, start.offset, HistoryWatch.MEND);
+    if (note.read("no history").equals(present)) {
+      return;
     }
+    Mark floor = floors.get(partition.toString());
+    long first = floor == null ? start : Math.max(start, floor.offset());
+    String leave = SinkConfig.digestOf(present);
+    if (first > 0 && !leave.equals(config.getString(SinkConfig.ALLOW_LOSS))) {
+      if (intact == null) {
+        intact = shards.lowest(SettledMarks.listOf(config));
+      }
+      long safe = intact.getOrDefault(partition.toString(), 0L);
+      if (first > safe) {
+        throw new Objection(
+            ("Skald's history has changed from %s to %s, so it may have lost records whose offsets"
+                    + " are committed. %s is at offset %d%s, and may lack records from offset %d on."
+                    + " Stop the connector, set the offsets with PATCH /connectors/NAME/offsets, and"
+                    + " resume it. These or earlier ones are safe: %s, and 0 for any other partition."
+                    + " To go on from where it is, without whatever is lost before that, set %s to %s")
+                .formatted(
+                    began,
+                    present,
+                    partition,
+                    first,
+                    first > start ? ", where its settings changed" : "",
+                    safe,
+                    intact,
+                    SinkConfig.ALLOW_LOSS,
+                    leave));
+      }
+    }
+    note.write(present);
   }
 }

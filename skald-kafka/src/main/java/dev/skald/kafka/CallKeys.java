@@ -1,13 +1,10 @@
 package dev.skald.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.RecordKey;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.UUID;
 
 /**
  * Makes the keys of format 5, by which a node knows a sink's record under any handler. {@link
@@ -22,9 +19,8 @@ final class CallKeys {
   private final String listed;
 
   CallKeys(SinkConfig config) {
-    long hash = UUID.nameUUIDFromBytes(config.name.getBytes(UTF_8)).getLeastSignificantBits();
     String former = String.join(",", config.getList(SinkConfig.FORMER_HANDLERS));
-    sink = ":" + HexFormat.of().toHexDigits(hash) + ":" + former + ":";
+    sink = ":" + config.nameHash() + ":" + former + ":";
     List<String> handlers = config.getList(SinkConfig.HANDLER);
     listed =
         handlers.size() == 1 ? "" : handlers.stream().map(RecordKey::hashOf).collect(joining());

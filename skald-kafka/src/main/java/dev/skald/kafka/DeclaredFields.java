@@ -12,7 +12,10 @@ import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** The types of a sink's messages' fields, from the OpenAPI description, read at first need. */
+/**
+ * The types of a sink's messages' fields, from the OpenAPI description. It is read at first need,
+ * and again for a field that it lacks, which a deploy may have added.
+ */
 final class DeclaredFields {
   /** Skald has been asked for the description, and has yet to give it. */
   static final class NotYet extends RuntimeException {
@@ -23,14 +26,22 @@ final class DeclaredFields {
   private final String type;
   private @Nullable CompletableFuture<JsonNode> description;
 
+  /** Whether the description was asked for after the latest record came. */
+  private boolean fresh;
+
   DeclaredFields(Transport transport, String type) {
     this.transport = transport;
     this.type = type;
   }
 
+  /** Call it for each record as it comes. */
+  void mayHaveChanged() {
+    fresh = false;
+  }
+
   /**
-   * A time stays Connect's number unless its field is known to take only text or seconds, so a gap
-   * in the description never changes a value that the application would have taken.
+   * A time stays Connect's number if its field is known, and not to take only text or seconds. For
+   * an unknown field it is text, which has no unit to mistake.
    *
    * @param handler empty for a saga's input
    */
@@ -40,11 +51,14 @@ final class DeclaredFields {
         handler.isEmpty()
             ? routes.path("/v1/sagas/" + type + "/{id}").path("put")
             : routes.path("/v1/objects/" + type + "/{key}/" + handler).path("post");
+    JsonNode schema = operation.at("/requestBody/content/application~1json/schema");
     List<TimeForm> forms =
-        forms(operation.at("/requestBody/content/application~1json/schema"), path)
-            .distinct()
-            .toList();
-    return forms.size() == 1 ? forms.getFirst() : TimeForm.NUMBER;
+        schema.isMissingNode() ? List.of() : forms(schema, path).distinct().toList();
+    if (forms.isEmpty() && !fresh) {
+      description = null;
+      throw new NotYet();
+    }
+    return forms.isEmpty() ? TimeForm.TEXT : forms.size() == 1 ? forms.getFirst() : TimeForm.NUMBER;
   }
 
   /** There are several if no tag chooses among a type's variants, and none for an unknown field. */
@@ -61,9 +75,12 @@ final class DeclaredFields {
     Step step = path.getFirst();
     JsonNode variants = schema.path("x-variants");
     if (variants.isObject()) {
-      String tag = String.valueOf(step.sibling(schema.path("x-tag").asString("")));
-      return variants.has(tag)
-          ? forms(variants.path(tag), path)
+      Object tag = step.sibling(schema.path("x-tag").asString(""));
+      if (variants.has(String.valueOf(tag))) {
+        return forms(variants.path(String.valueOf(tag)), path);
+      }
+      return tag != null && !fresh
+          ? Stream.empty()
           : variants.valueStream().flatMap(variant -> forms(variant, path));
     }
     List<Step> rest = path.subList(1, path.size());
@@ -88,6 +105,7 @@ final class DeclaredFields {
   private JsonNode description() {
     if (description == null) {
       description = transport.send(HttpCall.of("GET", "v1", "openapi.json"));
+      fresh = true;
     }
     if (!description.isDone()) {
       throw new NotYet();

@@ -16,11 +16,6 @@ import tools.jackson.databind.JsonNode;
  * and later records must not overtake those.
  */
 final class HistoryWatch {
-  static final String MEND =
-      "While Skald is up, stop the connector, set each partition's offset to before the loss with"
-          + " PATCH /connectors/NAME/offsets, and resume it. To start from the beginning instead, as a"
-          + " new connector does, DELETE its offsets twice";
-
   private static final Logger LOG = LoggerFactory.getLogger(HistoryWatch.class);
   private static final long ASK_EVERY_MILLIS = 2000;
 
@@ -51,7 +46,7 @@ final class HistoryWatch {
     return history != null && note(history);
   }
 
-  static @Nullable String present(Transport transport)
+  private static @Nullable String present(Transport transport)
       throws ExecutionException, InterruptedException {
     JsonNode node = transport.send(HttpCall.of("GET", "v1", "admin", "node")).get();
     // A node that has not heard from its cluster, as on an empty disk, may not know the history.
@@ -93,8 +88,8 @@ final class HistoryWatch {
     if (other != null) {
       throw new ConnectException(
           ("Skald's history has changed from %s to %s, by a restore or by assume-lost, so it may have"
-                  + " lost records whose offsets are committed. %s")
-              .formatted(own, other, MEND));
+                  + " lost records whose offsets are committed. Restart the task, which then says how far to rewind it")
+              .formatted(own, other));
     }
   }
 }

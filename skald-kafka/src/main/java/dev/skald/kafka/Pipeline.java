@@ -31,6 +31,9 @@ final class Pipeline implements AutoCloseable {
 
   private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
 
+  /** The offset that each assigned partition has been read up to. */
+  private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+
   /** Partitions with an unreadable record and nowhere to put it. Nothing after it is sent. */
   private final Set<TopicPartition> halted = new HashSet<>();
 
@@ -44,10 +47,12 @@ final class Pipeline implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final Semaphore progress = new Semaphore(0);
   private final @Nullable ErrantRecordReporter deadLetters;
+  private final DeclaredFields fields;
   private final MessageReader reader;
   private final Transport transport;
   private final HistoryWatch history;
   private final Admission admission;
+  private final SettledMarks marks;
   private final DeadLetterWatch writes;
   private final int bufferBytes;
   private volatile @Nullable Throwable crash;
@@ -63,12 +68,12 @@ final class Pipeline implements AutoCloseable {
     ClientOptions options = config.options();
     transport = new Transport(options);
     String type = config.getString(config.startsSagas() ? SinkConfig.SAGA : ClusterConfig.OBJECT);
-    reader =
-        new MessageReader(
-            config.getList(SinkConfig.HANDLER), new DeclaredFields(transport, type)::formAt);
+    fields = new DeclaredFields(transport, type);
+    reader = new MessageReader(config.getList(SinkConfig.HANDLER), fields::formAt);
     SinkNotes notes = new SinkNotes(transport, config.name);
     history = new HistoryWatch(transport, notes);
     admission = new Admission(config, notes, history);
+    marks = new SettledMarks(transport, history, config);
     Target target =
         config.startsSagas()
             ? new SagaTarget(new SagaStarter(transport, options), history, type)
@@ -81,6 +86,7 @@ final class Pipeline implements AutoCloseable {
             .uncaughtExceptionHandler((thread, e) -> crash = e);
     threads.add(builder.start(history::run));
     threads.add(builder.start(admission::run));
+    threads.add(builder.start(marks::run));
     for (int i = 0; i < LANES; i++) {
       Lane lane =
           new Lane(
@@ -96,7 +102,10 @@ final class Pipeline implements AutoCloseable {
   }
 
   void add(SinkRecord record) {
-    admission.isAt(partitionOf(record), record.originalKafkaOffset());
+    TopicPartition partition = partitionOf(record);
+    admission.isAt(partition, record.originalKafkaOffset());
+    positions.put(partition, new OffsetAndMetadata(record.originalKafkaOffset() + 1));
+    fields.mayHaveChanged();
     unread.add(record);
     readAll();
   }
@@ -120,7 +129,7 @@ final class Pipeline implements AutoCloseable {
 
   private void read(SinkRecord record) {
     TopicPartition partition = partitionOf(record);
-    if (halted.contains(partition)) {
+    if (halted.contains(partition) || admission.isBelowFloor(partition, record)) {
       return;
     }
     Backlog backlog = backlogs.computeIfAbsent(partition, unused -> new Backlog(deadLetters));
@@ -163,6 +172,9 @@ final class Pipeline implements AutoCloseable {
         () -> {
           boolean allRead = readAll();
           long bytes = advance();
+          if (writes.allEnded() && !writes.anyFailed()) {
+            mark(safeOffsets(positions));
+          }
           history.failIfChanged();
           admission.failIfRefused();
           if (crash != null) {
@@ -188,6 +200,23 @@ final class Pipeline implements AutoCloseable {
       return new HashMap<>();
     }
     await(patience, () -> readAll() && advance() == 0);
+    positions.putAll(read);
+    Map<TopicPartition, OffsetAndMetadata> safe = safeOffsets(read);
+    mark(safe);
+    return safe;
+  }
+
+  private void mark(Map<TopicPartition, OffsetAndMetadata> safe) {
+    safe.forEach(
+        (partition, next) -> {
+          if (admits(partition)) {
+            marks.offer(partition, next.offset());
+          }
+        });
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> safeOffsets(
+      Map<TopicPartition, OffsetAndMetadata> read) {
     Map<TopicPartition, OffsetAndMetadata> safe = new HashMap<>(read);
     backlogs.forEach(
         (partition, backlog) ->
@@ -203,6 +232,8 @@ final class Pipeline implements AutoCloseable {
 
   void revoke(TopicPartition partition) {
     admission.revoke(partition);
+    marks.revoke(partition);
+    positions.remove(partition);
     halted.remove(partition);
     unread.removeIf(record -> partitionOf(record).equals(partition));
     Backlog backlog = backlogs.remove(partition);
@@ -235,6 +266,7 @@ final class Pipeline implements AutoCloseable {
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);
+    marks.flush();
     transport.close();
   }
 }

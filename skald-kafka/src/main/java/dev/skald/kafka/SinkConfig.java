@@ -1,7 +1,10 @@
 package dev.skald.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skald.model.json.Json;
 import dev.skald.model.json.Notations;
+import dev.skald.model.wire.SinkMarks;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -26,6 +29,8 @@ final class SinkConfig extends ClusterConfig {
   static final String REPLAY_UNTIL = "skald.allow.replay.until";
 
   static final String ALLOW_CHANGE = "skald.allow.change";
+
+  static final String ALLOW_LOSS = "skald.allow.loss";
 
   static final String BUFFER = "skald.buffer.bytes";
 
@@ -81,6 +86,12 @@ final class SinkConfig extends ClusterConfig {
               "",
               Importance.LOW,
               "Allows one change of what records become. The task that fails at it gives the value.")
+          .define(
+              ALLOW_LOSS,
+              ConfigDef.Type.STRING,
+              "",
+              Importance.LOW,
+              "Allows going on past records that one loss may have taken. The task that fails at it gives the value.")
           .define(
               BUFFER,
               ConfigDef.Type.INT,
@@ -166,8 +177,25 @@ final class SinkConfig extends ClusterConfig {
                 mapping.put(key, text);
               }
             });
-    long hash = UUID.nameUUIDFromBytes(Json.write(mapping)).getLeastSignificantBits();
-    return HexFormat.of().toHexDigits(hash, DIGEST_DIGITS);
+    return digestOf(mapping);
+  }
+
+  static String digestOf(Object value) {
+    return HexFormat.of().toHexDigits(hash(Json.write(value)), DIGEST_DIGITS);
+  }
+
+  /** The connector's name as it stands in its calls' keys. It must never change. */
+  String nameHash() {
+    return HexFormat.of().toHexDigits(hash(name.getBytes(UTF_8)));
+  }
+
+  private static long hash(byte[] bytes) {
+    return UUID.nameUUIDFromBytes(bytes).getLeastSignificantBits();
+  }
+
+  /** The list in which shards mark the records that they apply under these settings. */
+  String appliedList() {
+    return startsSagas() ? SinkMarks.ofStarts(getString(SAGA)) : SinkMarks.ofCalls(nameHash());
   }
 
   static boolean isDigest(String text) {

@@ -40,7 +40,17 @@ record SinkNotes(Transport transport, String sink) {
     return about("settings");
   }
 
-  /** A later history in which the partition may go on, or the offset that was set for it there. */
+  /** The name of the list in which shards mark what they have applied under those settings. */
+  Note appliedList() {
+    return about("applied list");
+  }
+
+  /** Whether its settings have ever changed, so that it may have floors. */
+  Note change() {
+    return about("change");
+  }
+
+  /** A later history in which the partition may go on. */
   Note partition(TopicPartition partition) {
     return about("partition " + partition);
   }

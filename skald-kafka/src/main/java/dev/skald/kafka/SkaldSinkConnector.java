@@ -52,8 +52,7 @@ public final class SkaldSinkConnector extends SinkConnector {
 
   @Override
   public boolean alterOffsets(Map<String, String> current, Map<TopicPartition, Long> offsets) {
-    Admission.expect(new SinkConfig(current), offsets);
-    return true;
+    return true; // A task judges its offsets as it starts.
   }
 
   @Override

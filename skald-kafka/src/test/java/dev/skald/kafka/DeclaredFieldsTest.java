@@ -21,6 +21,7 @@ import dev.skald.client.Transport;
 import dev.skald.node.Skald;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -236,8 +237,59 @@ class DeclaredFieldsTest {
     assertThatThrownBy(() -> timesAfter(dir, "wait", value)).hasMessageContaining("span");
   }
 
-  private static List<Long> timesAfter(Path dir, String handler, Object value) throws IOException {
+  record Blank() {
+    @Exposed
+    record Count() implements Event<Blank> {
+      @Override
+      public Blank apply(Blank blank, Turn<Blank> turn) {
+        return blank;
+      }
+    }
+  }
+
+  @Test
+  void aFieldThatADeployAddsIsLookedUpAndNeverGivenAGuessedUnit(@TempDir Path dir)
+      throws IOException {
+    int port = Ports.freeRow();
+    Object value = Map.of("seconds", Timestamp.toLogical(Timestamp.SCHEMA, 1_800_000_000_000L));
+    Skald node =
+        Skald.embedded(App.named("diaries").object("diary", new Blank()), dir.resolve("old"), port);
+    try (Relay relay = new Relay(settingsOf(node, dir.resolve("old")));
+        Transport transport =
+            new Transport(ClientOptions.of(List.of(URI.create(relay.url())), "any"));
+        node;
+        Skald next =
+            Skald.embedded(
+                App.named("diaries").object("diary", new Diary(List.of())),
+                dir.resolve("new"),
+                Ports.freeRow())) {
+      DeclaredFields fields = new DeclaredFields(transport, "diary");
+      assertThat(write(fields, "count", value)).asString().contains("2027-01-15T08:00:00Z");
+
+      relay.cluster = settingsOf(next, dir.resolve("new"));
+      fields.mayHaveChanged();
+
+      assertThat(write(fields, "count", value)).asString().contains(":1800000000.000");
+    }
+  }
+
+  private static Map<String, String> settingsOf(Skald node, Path dir) throws IOException {
+    String token = Files.readString(dir.resolve("n1/admin.tokens")).strip();
+    return Map.of("skald.urls", node.uri().toString(), "skald.token", token);
+  }
+
+  private static byte[] write(DeclaredFields fields, String handler, Object value) {
     Schema schema = value instanceof Struct struct ? struct.schema() : null;
+    while (true) {
+      try {
+        return new ConnectJson(path -> fields.formAt(handler, path)).write(schema, value);
+      } catch (DeclaredFields.NotYet waiting) {
+        LockSupport.parkNanos(10_000_000);
+      }
+    }
+  }
+
+  private static List<Long> timesAfter(Path dir, String handler, Object value) throws IOException {
     App app = App.named("diaries").object("diary", new Diary(List.of()));
     try (Skald node = Skald.embedded(app, dir, Ports.freeRow());
         Transport transport =
@@ -245,15 +297,7 @@ class DeclaredFieldsTest {
                 ClientOptions.of(
                     List.of(node.uri()),
                     Files.readString(dir.resolve("n1/admin.tokens")).strip()))) {
-      DeclaredFields fields = new DeclaredFields(transport, "diary");
-      byte[] body = null;
-      while (body == null) {
-        try {
-          body = new ConnectJson(path -> fields.formAt(handler, path)).write(schema, value);
-        } catch (DeclaredFields.NotYet waiting) {
-          LockSupport.parkNanos(10_000_000);
-        }
-      }
+      byte[] body = write(new DeclaredFields(transport, "diary"), handler, value);
       transport
           .send(
               HttpCall.object("POST", "diary", "d", handler).withBody(body).withIdempotencyKey("k"))

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -30,12 +31,23 @@ abstract class EmbeddedNode {
   private static Skald node;
   private static String token;
   private static Transport transport;
+  private static int sinks;
 
   @BeforeAll
   static void startNode(@TempDir Path dir) throws IOException {
     node = Skald.embedded(Tape.app().addToFeed("tape").addToFeed("splice"), dir, Ports.freeRow());
     token = Files.readString(dir.resolve("n1/admin.tokens")).strip();
     transport = new Transport(ClientOptions.of(List.of(node.uri()), token));
+  }
+
+  /** Each test has a sink of its own, with no notes or marks. */
+  @BeforeEach
+  void nameSink() {
+    sinks++;
+  }
+
+  static ShardLists shards() {
+    return new ShardLists(transport, "");
   }
 
   @AfterAll
@@ -46,6 +58,7 @@ abstract class EmbeddedNode {
 
   static Map<String, String> settings(String... more) {
     Map<String, String> settings = new HashMap<>();
+    settings.put("name", "sink" + sinks);
     settings.put("skald.urls", node.uri().toString());
     settings.put("skald.token", token);
     settings.put("skald.object", "tape");
@@ -84,6 +97,17 @@ abstract class EmbeddedNode {
     try {
       String last = new SinkNotes(transport, config.name).settings().read(config.digest());
       settings.put(SinkConfig.ALLOW_CHANGE, last + ":" + config.digest());
+    } catch (ExecutionException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
+    return settings;
+  }
+
+  /** The settings, noted as the sink's last, so that no floor hides how a node takes a replay. */
+  static Map<String, String> noted(Map<String, String> settings) {
+    SinkConfig config = new SinkConfig(settings);
+    try {
+      new SinkNotes(transport, config.name).settings().write(config.digest());
     } catch (ExecutionException | InterruptedException e) {
       throw new AssertionError(e);
     }

@@ -3,8 +3,10 @@ package dev.skald.kafka;
 import static dev.skald.kafka.Programs.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.model.catalog.Address;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.SinkMarks.Mark;
 import dev.skald.node.Skald;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;
@@ -14,7 +16,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,7 +62,7 @@ class PipelineTest extends EmbeddedNode {
   }
 
   private Pipeline pipeline(String... more) {
-    return start(allowed(settings(more)));
+    return start(noted(settings(more)));
   }
 
   private Pipeline start(Map<String, String> settings) {
@@ -102,13 +103,17 @@ class PipelineTest extends EmbeddedNode {
 
   /** Has a new task settle the records, and returns the reasons for its dead letters. */
   private List<String> replay(List<SinkRecord> records, String... settings) {
+    return replay(records, noted(settings(settings)));
+  }
+
+  private List<String> replay(List<SinkRecord> records, Map<String, String> settings) {
     List<String> dead = new ArrayList<>();
     reporter =
         (record, reason) -> {
           dead.add(reason.getMessage());
           return new Write();
         };
-    try (Pipeline pipeline = pipeline(settings)) {
+    try (Pipeline pipeline = start(settings)) {
       records.forEach(pipeline::add);
       assertThat(safeOffset(pipeline, records.size(), LONG)).isEqualTo(records.size());
     }
@@ -446,33 +451,39 @@ class PipelineTest extends EmbeddedNode {
     }
   }
 
-  private static void askForOffset(String sink, TopicPartition partition, Long offset) {
-    new SkaldSinkConnector()
-        .alterOffsets(settings("name=" + sink), Collections.singletonMap(partition, offset));
+  /** Stands for a cluster that has lost the records from that offset on. */
+  private static void keepMarks(String sink, long offset) throws Exception {
+    String list = SettledMarks.listOf(new SinkConfig(settings("name=" + sink)));
+    for (int hash = 0; hash < Address.HASHES; ) {
+      hash =
+          ShardLists.endOf(
+              shards().write(list, hash, Map.of("topic-0", new Mark(offset, 0))).get());
+    }
   }
 
-  private void assertStaysStopped(String sink) throws Exception {
+  private String assertStaysStopped(String sink, long offset) throws Exception {
     try (Pipeline restarted = pipeline("name=" + sink)) {
-      restarted.add(record(5, now, sink, Tape.append(1)));
-      assertThat(failure(restarted)).contains("history", "topic-0 is at offset 5");
-      assertThat(safeOffset(restarted, 6, Duration.ZERO)).isEqualTo(5);
+      restarted.add(record(offset, now, sink, Tape.append(1)));
+      String failure = failure(restarted);
+      assertThat(failure).contains("history", "topic-0 is at offset " + offset);
+      assertThat(safeOffset(restarted, offset + 1, Duration.ZERO)).isEqualTo(offset);
+      assertThat(tape(sink).length()).isZero();
+      return failure;
     }
-    assertThat(tape(sink).length()).isZero();
   }
 
   @Test
-  void noRecordGoesToAnotherHistoryUntilATaskSeesTheOffsetThatWasSet(@TempDir Path dir)
+  void inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked(@TempDir Path dir)
       throws Exception {
     loseFirstRecord("restored", dir);
-    assertStaysStopped("restored");
+    keepMarks("restored", 4);
+    assertThat(assertStaysStopped("restored", 5)).contains("topic-0=4");
 
-    // Connect tells the connector of each of these, and then fails to carry it out.
-    askForOffset("restored", new TopicPartition("tpoic", 0), 5L);
-    assertStaysStopped("restored");
-    askForOffset("restored", PARTITION, null);
-    assertStaysStopped("restored");
-    askForOffset("restored", PARTITION, 3L);
-    assertStaysStopped("restored");
+    // An operator skips a record, and then deletes the offsets of a sink that starts at the end.
+    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of(PARTITION, 6L));
+    assertStaysStopped("restored", 6);
+    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of());
+    assertStaysStopped("restored", 9);
 
     try (Pipeline rewound = pipeline("name=restored")) {
       safeOffset(rewound, 3, Duration.ZERO); // A transaction's marker is at that offset.
@@ -480,39 +491,95 @@ class PipelineTest extends EmbeddedNode {
       rewound.add(record(5, now, "restored", Tape.append(1)));
       assertThat(safeOffset(rewound, 6, LONG)).isEqualTo(6);
     }
-    askForOffset("restored", PARTITION, 1L);
     Pipeline later = pipeline("name=restored");
-    later.add(record(6, now, "restored", Tape.append(2)));
-    assertThat(safeOffset(later, 7, LONG)).isEqualTo(7);
+    later.add(record(60, now, "restored", Tape.append(2)));
+    assertThat(safeOffset(later, 61, LONG)).isEqualTo(61);
     assertThat(tape("restored")).isEqualTo(new Tape(3, 0));
+  }
+
+  @Test
+  void everyShardHearsHowFarAPartitionIsSettledAndNoMore() throws Exception {
+    Pipeline pipeline = pipeline();
+    pipeline.add(record(0, now, "marked", Tape.append(0)));
+    pipeline.add(record(1, now, "marked", "{")); // Its dead letter is never written.
+    pipeline.add(record(2, now, "marked2", Tape.append(0)));
+    String list = SettledMarks.listOf(new SinkConfig(settings()));
+
+    eventually(
+        "the marks",
+        () ->
+            pipeline.awaitRoom(Duration.ZERO)
+                && tape("marked2").length() == 1
+                && shards().lowest(list).equals(Map.of("topic-0", 1L)));
+    assertThat(shards().highest(list)).containsExactly(Map.entry("topic-0", new Mark(1, 0)));
   }
 
   @Test
   void onePartitionsRewindAdmitsNoOther(@TempDir Path dir) throws Exception {
     loseFirstRecord("halfway", dir);
     TopicPartition other = new TopicPartition("topic", 1);
-    askForOffset("halfway", other, 2L);
     try (Pipeline rewound = pipeline("name=halfway")) {
-      rewound.settled(Map.of(other, new OffsetAndMetadata(2)), Duration.ZERO);
+      rewound.settled(Map.of(other, new OffsetAndMetadata(0)), Duration.ZERO);
       eventually("its admission", () -> rewound.admits(other));
     }
-    assertStaysStopped("halfway");
+    assertStaysStopped("halfway", 5);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 4})
-  void aSinkThatHasCommittedNothingGoesOnInAnotherHistory(int first, @TempDir Path dir)
+  void withNoMarksAPartitionGoesOnFromItsBeginningOrWithLeave(int first, @TempDir Path dir)
       throws Exception {
     String sink = "afresh" + first;
     loseFirstRecord(sink, dir);
-    if (first
-        > 0) { // A topic that has lost its oldest records, and a sink with no offsets to delete.
-      new SkaldSinkConnector().alterOffsets(settings("name=" + sink), Map.of());
-    }
-    Pipeline pipeline = pipeline("name=" + sink);
+    String leave = first == 0 ? "" : lastWord(assertStaysStopped(sink, first));
+    Pipeline pipeline = pipeline("name=" + sink, "skald.allow.loss=" + leave);
     pipeline.add(record(first, now, sink, Tape.append(0)));
     assertThat(safeOffset(pipeline, first + 1, LONG)).isEqualTo(first + 1);
     assertThat(tape(sink).length()).isOne();
+  }
+
+  private static String lastWord(String text) {
+    return text.substring(text.lastIndexOf(' ') + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeWaitsUntilNothingIsAppliedPastAnUnsettledRecord(boolean sagas) throws Exception {
+    String[] old =
+        sagas
+            ? new String[] {"skald.object=", "skald.handler=", "skald.saga=splice"}
+            : new String[0];
+    String key = "overlap" + sagas;
+    String value = sagas ? "{\"tape\":\"" + key + "\",\"by\":1}" : Tape.append(0);
+    List<SinkRecord> records =
+        List.of(record(0, now, key + "bad", "{"), record(1, now, key, value));
+    try (Pipeline behind = pipeline(old)) {
+      records.forEach(behind::add); // The first one's dead letter is never written.
+      eventually(
+          "the later record", () -> behind.awaitRoom(Duration.ZERO) && tape(key).length() == 1);
+      assertThat(safeOffset(behind, 2, Duration.ZERO)).isZero();
+    }
+    try (Pipeline changed = start(allowed(settings("transforms=rekey")))) {
+      changed.add(record(1, now, key + "rekeyed", Tape.append(0)));
+      assertThat(failure(changed)).contains("earlier settings", "topic-0=2");
+    }
+
+    replay(records, old);
+    // Connect may not have committed those offsets.
+    List<SinkRecord> rekeyed = appends(key + "rekeyed", 7, 7, 0);
+    replay(rekeyed, allowed(settings("transforms=rekey")));
+    replay(rekeyed, allowed(settings("transforms=rekey")));
+
+    assertThat(tape(key + "rekeyed")).isEqualTo(new Tape(1, 0));
+  }
+
+  @Test
+  void aChangePassesOverNoRecordOfATopicThatWasMadeAgain() {
+    replay(appends("remade", 0));
+    replay(
+        List.of(record(0, now + 1, "remade", Tape.append(1))), allowed(settings("transforms=a")));
+
+    assertThat(tape("remade")).isEqualTo(new Tape(2, 0));
   }
 
   @ParameterizedTest
@@ -620,7 +687,7 @@ class PipelineTest extends EmbeddedNode {
   void leaveHoldsForOneChangeAndOtherSettingsNeedNone() throws Exception {
     replay(appends("leave", 0), "name=leave");
     String refusal = failure(start(settings("name=leave", "transforms=a")));
-    String leave = "skald.allow.change=" + refusal.substring(refusal.lastIndexOf(' ') + 1);
+    String leave = "skald.allow.change=" + lastWord(refusal);
 
     assertThat(failure(start(settings("name=leave", "transforms=b", leave)))).contains("changed");
     int offset = 0;

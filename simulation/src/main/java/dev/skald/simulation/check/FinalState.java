@@ -59,6 +59,7 @@ public final class FinalState {
           Table.BACKUP,
           Table.HISTORY,
           Table.SECRET,
+          Table.SINK_MARK,
           Table.USED_NAME,
           Table.WEBHOOK_EVENT,
           Table.RESTORES,

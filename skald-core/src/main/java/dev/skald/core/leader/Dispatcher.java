@@ -11,6 +11,7 @@ import dev.skald.core.directory.Directory;
 import dev.skald.core.index.IndexEngine;
 import dev.skald.core.object.KeyedStarts;
 import dev.skald.core.object.ObjectEngine;
+import dev.skald.core.object.SinkLists;
 import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Offer;
 import dev.skald.core.request.Placing;
@@ -208,6 +209,7 @@ final class Dispatcher {
                   this::describeStalled));
       case Request.OfCut unused ->
           throw new Failure(ResultCode.INVALID, "a backup's request must be sent alone");
+      case Request.SinkList list -> answer.accept(SinkLists.run(context, list));
       case Request.ReleaseCalls release -> answer.accept(callRelease.release(release));
       case Request.EndRecovery end -> answer.accept(callRelease.endRecovery(end));
       case Request.ListNeeds page ->

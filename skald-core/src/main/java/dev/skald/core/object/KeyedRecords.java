@@ -6,6 +6,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.RecordKey;
+import dev.skald.model.wire.SinkMarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,9 @@ final class KeyedRecords {
   /** Notes a call whose answer has just been stored. */
   void add(Address object, RecordKey call, long expiresAt) {
     stored.add(object, call, expiresAt);
+    if (call.namesSink()) {
+      SinkLists.pass(context, SinkMarks.ofCalls(call.sink()), call);
+    }
   }
 
   /** Gives null if the call is new, and fails if only an operator can tell. */

@@ -6,6 +6,8 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import dev.skald.model.wire.RecordKey;
+import dev.skald.model.wire.SinkMarks;
 import java.util.function.Consumer;
 
 /**
@@ -42,6 +44,10 @@ public final class KeyedStarts {
           RequestBody.fromClient(context, start.address(), "", start.body()).digest(),
           refusal);
       answer.accept(refusal);
+    }
+    RecordKey record = RecordKey.parseStart(start.key());
+    if (record != null) {
+      SinkLists.pass(context, SinkMarks.ofStarts(start.address().type()), record);
     }
   }
 }

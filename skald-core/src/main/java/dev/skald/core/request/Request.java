@@ -7,7 +7,9 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import dev.skald.model.wire.SinkMarks;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -651,6 +653,28 @@ public sealed interface Request {
   record EndRecovery(int hash, int epoch, boolean all) implements Request {
     @Override
     public void check() {}
+  }
+
+  /**
+   * Sets those marks in one of a shard's lists for sinks, and gives {@code {"end"}}. With none, it
+   * also gives the list's {@code "marks"}.
+   */
+  record SinkList(int hash, String list, Map<String, SinkMarks.Mark> marks) implements Request {
+    @Override
+    public int format() {
+      return Format.V7;
+    }
+
+    @Override
+    public boolean writes() {
+      return !marks.isEmpty();
+    }
+
+    @Override
+    public void check() {
+      checkName(list);
+      marks.keySet().forEach(Request::checkName);
+    }
   }
 
   /** Gives {@code {"needs": [{"part", "count"}], "next"}}: the code that stored work refers to. */

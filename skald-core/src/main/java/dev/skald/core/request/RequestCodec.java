@@ -6,7 +6,10 @@ import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
+import dev.skald.model.wire.SinkMarks;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes requests into the frames that a gateway sends to a leader, and reads them back. */
@@ -49,7 +52,8 @@ public final class RequestCodec {
     SAME_COURSE,
     ARM,
     WATCH,
-    CHECK_OFFER
+    CHECK_OFFER,
+    SINK_LIST
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -127,6 +131,8 @@ public final class RequestCodec {
       case Request.ReleaseCalls r -> out.u8(Tag.RELEASE_CALLS.ordinal()).i32(r.hash());
       case Request.EndRecovery r ->
           out.u8(Tag.END_RECOVERY.ordinal()).i32(r.hash()).varint(r.epoch()).bool(r.all());
+      case Request.SinkList r ->
+          marks(r.marks(), out.u8(Tag.SINK_LIST.ordinal()).i32(r.hash()).string(r.list()));
       case Request.ListStalled r -> listing(Tag.LIST_STALLED, r, out);
       case Request.Find r -> r.search().writeTo(listing(Tag.FIND, r, out));
       case Request.Cluster r ->
@@ -195,6 +201,7 @@ public final class RequestCodec {
       case RELEASE_CALLS -> new Request.ReleaseCalls(in.i32(), false);
       case SAME_COURSE -> new Request.ReleaseCalls(in.i32(), true, in.bool());
       case END_RECOVERY -> new Request.EndRecovery(in.i32(), in.varint(), in.bool());
+      case SINK_LIST -> new Request.SinkList(in.i32(), in.string(), marks(in));
       case LIST_STALLED -> new Request.ListStalled(in.i32(), in.string(), in.varint());
       case FIND -> {
         int hash = in.i32();
@@ -271,5 +278,19 @@ public final class RequestCodec {
         .i32(request.hash())
         .string(request.cursor())
         .varint(request.limit());
+  }
+
+  private static Output marks(Map<String, SinkMarks.Mark> marks, Output out) {
+    out.varint(marks.size());
+    marks.forEach((partition, mark) -> out.string(partition).i64(mark.offset()).i64(mark.time()));
+    return out;
+  }
+
+  private static Map<String, SinkMarks.Mark> marks(Input in) {
+    Map<String, SinkMarks.Mark> marks = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      marks.put(in.string(), new SinkMarks.Mark(in.i64(), in.i64()));
+    }
+    return marks;
   }
 }

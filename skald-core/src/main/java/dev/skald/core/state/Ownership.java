@@ -63,6 +63,7 @@ final class Ownership {
           SCHEDULES_PUT_OFF,
           LAST_BUILD,
           SECRET,
+          SINK_MARK,
           RESTORES,
           MIGRATION,
           HISTORY,

@@ -89,6 +89,8 @@ public enum Table {
   USED_NAME(61),
   /** The latest round of offers of a webhook's event, or the verdict on one offer. */
   WEBHOOK_EVENT(95),
+  /** How far a sink has got in a partition, in one of its lists. Since format 7. */
+  SINK_MARK(101),
   /** The times that the shard was restored, and how far it has recovered. */
   RESTORES(62),
   /** How far the migration from an earlier format has got. */

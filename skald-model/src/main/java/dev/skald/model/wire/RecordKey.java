@@ -28,10 +28,12 @@ public record RecordKey(
     List<String> formerHandlers,
     boolean refuse,
     String listed) {
+  private static final String PREFIX = "kafka:";
+  private static final int MOST_DIGITS = 18;
+  private static final Pattern RECORD = Pattern.compile("kafka:[^:]+:\\d+:\\d+:(?:-?\\d+|null):");
   private static final Pattern FORM =
       Pattern.compile(
-          "(kafka:[^:]+:\\d+:\\d+:(?:-?\\d+|null):)([^:]+)"
-              + "(?::([0-9a-f]{16}):([^:]*):(call|refuse)(?::([0-9a-f]+))?)?");
+          "(" + RECORD + ")([^:]+)(?::([0-9a-f]{16}):([^:]*):(call|refuse)(?::([0-9a-f]+))?)?");
 
   /**
    * The shorter form. The time tells a record from one at the same offset of a topic that was
@@ -39,7 +41,7 @@ public record RecordKey(
    */
   public static String of(
       String topic, int partition, long offset, @Nullable Long time, String handler) {
-    return "kafka:" + topic + ":" + partition + ":" + offset + ":" + time + ":" + handler;
+    return PREFIX + topic + ":" + partition + ":" + offset + ":" + time + ":" + handler;
   }
 
   /** A handler as it stands in {@link #listed}. */
@@ -49,7 +51,7 @@ public record RecordKey(
 
   /** Gives null for any other client's key. */
   public static @Nullable RecordKey parse(String text) {
-    if (!text.startsWith("kafka:")) {
+    if (!text.startsWith(PREFIX)) {
       return null;
     }
     Matcher parts = FORM.matcher(text);
@@ -65,6 +67,36 @@ public record RecordKey(
         named && !parts.group(4).isEmpty() ? List.of(parts.group(4).split(",", -1)) : List.of(),
         "refuse".equals(parts.group(5)),
         Objects.toString(parts.group(6), ""));
+  }
+
+  /** The same for a start's key, which has the shorter form and no handler. */
+  public static @Nullable RecordKey parseStart(String text) {
+    return RECORD.matcher(text).matches()
+        ? new RecordKey(text, text, "", "", List.of(), false, "")
+        : null;
+  }
+
+  /** The record's partition as Kafka names it, such as {@code deposits-0}. */
+  public String partition() {
+    int topicEnd = record.indexOf(':', PREFIX.length());
+    return record.substring(PREFIX.length(), topicEnd)
+        + "-"
+        + record.substring(topicEnd + 1, record.indexOf(':', topicEnd + 1));
+  }
+
+  /** The place just after the record. A timestamp that is missing counts as 0. */
+  public SinkMarks.Mark past() {
+    int timeAt = record.lastIndexOf(':', record.length() - 2) + 1;
+    int offsetAt = record.lastIndexOf(':', timeAt - 2) + 1;
+    return new SinkMarks.Mark(
+        number(offsetAt, timeAt - 1) + 1, number(timeAt, record.length() - 1));
+  }
+
+  /** Any client can send such a key, and one with too many digits is no record's. */
+  private long number(int from, int to) {
+    return record.charAt(from) == 'n' || to - from > MOST_DIGITS
+        ? 0
+        : Long.parseLong(record, from, to, 10);
   }
 
   /** Whether the sink has several handlers, of which that is one. */

@@ -9,7 +9,6 @@ import static dev.skald.node.api.Actions.now;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
@@ -29,8 +28,7 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
     addBackups(routes);
     addBuilds(routes);
     addWork(routes);
-    routes.add(PUT, "v1/admin/sinks/*", Access.SINK, in -> sink("note-sink", in));
-    routes.add(POST, "v1/admin/sinks/*/reset", Access.SINK, in -> sink("forget-sink", in));
+    new SinkRoutes(core, views).addTo(routes);
   }
 
   private void addNodes(RouteTable routes) {
@@ -141,11 +139,6 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
 
   private Action directory(String verb, String subject) {
     return askWithBody(core, body -> new Request.Cluster(verb, subject, body));
-  }
-
-  private Action sink(String verb, Incoming in) throws Rejection {
-    byte[] history = in.parameter("history").getBytes(UTF_8);
-    return ask(core, new Request.Cluster(verb, in.segment(3), history));
   }
 
   private Action cluster(Incoming in) throws Rejection {

@@ -275,9 +275,7 @@ public final class Api implements Router {
     String trace = in.trace();
     String history = in.parameter("history");
     return (body, done) -> {
-      if (!history.isEmpty() && !history.equals(views.history())) {
-        throw new Rejection(503, "The batch is for another history than this node's");
-      }
+      views.requireHistory(history);
       Batch.Screened batch =
           Batch.screen(Batch.read(body, trace, in.caller.name(), core::refusesBatch), in.caller);
       if (batch.allowed().isEmpty()) {

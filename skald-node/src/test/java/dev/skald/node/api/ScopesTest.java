@@ -67,6 +67,8 @@ class ScopesTest extends ApiFixture {
       POST /v1/sagas/checkout/c/cancel        | client shop
       POST /v1/objects/%2A/c/%2A              | client
       PUT /v1/admin/sinks/s                   |
+      GET /v1/admin/sinks/s/marks/0           |
+      PUT /v1/admin/sinks/s/marks/0           |
       POST /v1/admin/sinks/s/reset            |
       GET /v1/openapi.json                    | client marketing psp shop support prometheus warehouse oncall auditor
       GET /v1/objects/wallet/c/schedules      | client support oncall

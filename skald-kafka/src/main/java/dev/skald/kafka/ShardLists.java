@@ -1,0 +1,85 @@
+package dev.skald.kafka;
+
+import dev.skald.client.HttpCall;
+import dev.skald.client.Transport;
+import dev.skald.model.catalog.Address;
+import dev.skald.model.json.Json;
+import dev.skald.model.wire.SinkMarks;
+import dev.skald.model.wire.SinkMarks.Mark;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import tools.jackson.databind.JsonNode;
+
+/** Reads and writes the lists of marks that each shard keeps for sinks, in one history. */
+record ShardLists(Transport transport, String history) {
+
+  /** Sets those marks on the shard that holds the hash. {@link #endOf} reads the answer. */
+  Future<JsonNode> write(String list, int hash, Map<String, Mark> marks) {
+    return transport.send(call("PUT", list, hash).withBody(Json.write(new SinkMarks(marks))));
+  }
+
+  /** The first hash of the next shard. */
+  static int endOf(JsonNode answer) {
+    return answer.required("end").asInt();
+  }
+
+  Map<String, Mark> onFirstShard(String list) throws ExecutionException, InterruptedException {
+    return marksIn(transport.send(call("GET", list, 0)).get());
+  }
+
+  /** Each partition's furthest mark on any shard. */
+  Map<String, Mark> highest(String list) throws ExecutionException, InterruptedException {
+    Map<String, Mark> highest = new TreeMap<>();
+    for (Map<String, Mark> shard : onEachShard(list)) {
+      shard.forEach((partition, mark) -> highest.merge(partition, mark, Mark::max));
+    }
+    return highest;
+  }
+
+  /** The offset that all shards have reached, for each partition that all of them have marked. */
+  Map<String, Long> lowest(String list) throws ExecutionException, InterruptedException {
+    List<Map<String, Mark>> shards = onEachShard(list);
+    Map<String, Long> lowest = new TreeMap<>();
+    shards.getFirst().forEach((partition, mark) -> lowest.put(partition, mark.offset()));
+    for (Map<String, Mark> shard : shards) {
+      lowest.keySet().retainAll(shard.keySet());
+      shard.forEach(
+          (partition, mark) ->
+              lowest.computeIfPresent(partition, (unused, low) -> Math.min(low, mark.offset())));
+    }
+    return lowest;
+  }
+
+  private List<Map<String, Mark>> onEachShard(String list)
+      throws ExecutionException, InterruptedException {
+    List<Map<String, Mark>> shards = new ArrayList<>();
+    for (int hash = 0; hash < Address.HASHES; ) {
+      JsonNode answer = transport.send(call("GET", list, hash)).get();
+      shards.add(marksIn(answer));
+      hash = endOf(answer);
+    }
+    return shards;
+  }
+
+  private static Map<String, Mark> marksIn(JsonNode answer) {
+    Map<String, Mark> marks = new HashMap<>();
+    answer
+        .required("marks")
+        .forEachEntry(
+            (partition, mark) ->
+                marks.put(
+                    partition,
+                    new Mark(mark.required("offset").asLong(), mark.required("time").asLong())));
+    return marks;
+  }
+
+  private HttpCall call(String method, String list, int hash) {
+    return HttpCall.of(method, "v1", "admin", "sinks", list, "marks", Integer.toString(hash))
+        .query("history", history);
+  }
+}
