@@ -27,7 +27,16 @@ final class CallKeys {
   }
 
   String of(Delivery delivery) {
-    String key = delivery.idempotencyKey() + sink + (delivery.flaw() == null ? "call" : "refuse");
+    return of(delivery, delivery.flaw() == null ? "call" : "refuse");
+  }
+
+  /** For a later call's {@code after}, so that it does not pass a refusal either. */
+  String onceApplied(Delivery delivery) {
+    return of(delivery, "done");
+  }
+
+  private String of(Delivery delivery, String mode) {
+    String key = delivery.idempotencyKey() + sink + mode;
     int room = (Address.MAX_KEY_BYTES - key.length() - 1) / HASH_DIGITS * HASH_DIGITS;
     int digits = Math.min(room, listed.length());
     return digits > 0 ? key + ":" + listed.substring(0, digits) : key;

@@ -23,7 +23,16 @@ final class ObjectTarget implements Target {
   private final CallKeys keys;
   private final String type;
 
-  ObjectTarget(Transport transport, HistoryWatch history, CallKeys keys, String type) {
+  /** Without a dead-letter topic, a refusal fails the task, so no record may pass one. */
+  private final boolean passesRefusals;
+
+  ObjectTarget(
+      Transport transport,
+      HistoryWatch history,
+      CallKeys keys,
+      String type,
+      boolean passesRefusals) {
+    this.passesRefusals = passesRefusals;
     this.transport = transport;
     this.history = history;
     this.keys = keys;
@@ -66,7 +75,8 @@ final class ObjectTarget implements Target {
       field(out, "handler", message.handler());
       String idempotencyKey = keys.of(delivery);
       field(out, "idempotencyKey", idempotencyKey);
-      String after = latest.put(message.key(), idempotencyKey);
+      String after =
+          latest.put(message.key(), passesRefusals ? idempotencyKey : keys.onceApplied(delivery));
       if (after != null) {
         field(out, "after", after);
       }

@@ -77,7 +77,7 @@ final class Pipeline implements AutoCloseable {
     Target target =
         config.startsSagas()
             ? new SagaTarget(new SagaStarter(transport, options), history, type)
-            : new ObjectTarget(transport, history, new CallKeys(config), type);
+            : new ObjectTarget(transport, history, new CallKeys(config), type, deadLetters != null);
     ReplayGuard guard = new ReplayGuard(transport, config, clock);
     Thread.Builder builder =
         Thread.ofPlatform()

@@ -373,6 +373,18 @@ class PipelineTest extends EmbeddedNode {
   }
 
   @Test
+  void withNoDeadLetterTopicNoRecordPassesOneThatIsRefused() throws Exception {
+    reporter = null;
+    for (int run = 0; run < 2; run++) {
+      try (Pipeline pipeline = pipeline()) {
+        appends("fee", 0, 1, 2, -1, 3, 4).forEach(pipeline::add);
+        assertThat(failure(pipeline)).contains("offset 3");
+      }
+      assertThat(tape("fee")).isEqualTo(new Tape(3, 0));
+    }
+  }
+
+  @Test
   void aDeadLetterThatConnectCallsWrittenAtOnceIsNotBelieved() throws Exception {
     reporter = (record, reason) -> CompletableFuture.completedFuture(null);
     Pipeline pipeline = pipeline();

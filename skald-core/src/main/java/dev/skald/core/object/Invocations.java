@@ -184,7 +184,7 @@ final class Invocations {
       return true;
     }
     RecordKey record = RecordKey.parse(key);
-    return record != null && records.isRepeat(object, record);
+    return record != null && records.isHandled(object, record);
   }
 
   private Response runOrRefuse(

@@ -61,8 +61,11 @@ final class KeyedRecords {
     return null;
   }
 
-  boolean isRepeat(Address object, RecordKey call) {
-    return match(callsOf(object, call.record()), call).isPresent();
+  /** Whether a call that follows this one may go. */
+  boolean isHandled(Address object, RecordKey call) {
+    return match(callsOf(object, call.record()), call)
+        .filter(first -> !call.mustSucceed() || first.answer.code().succeeded())
+        .isPresent();
   }
 
   private static Optional<Earlier> match(List<Earlier> all, RecordKey call) {

@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The idempotency key of a Kafka sink's call: {@code kafka:TOPIC:PARTITION:OFFSET:TIME:HANDLER},
  * which from format 5 goes on with {@code :SINK:FORMER:call} or {@code :SINK:FORMER:refuse}. A sink
- * of several handlers adds {@code :LISTED}. The connector writes these keys, and nodes read and
- * store them, so their form must never change. The core sees only the parts, which any sink could
- * have.
+ * of several handlers adds {@code :LISTED}. A call's {@code after} may have {@code done} in place
+ * of {@code call}. The connector writes these keys, and nodes read and store them, so their form
+ * must never change. The core sees only the parts, which any sink could have.
  *
  * @param record all that comes before the handler
  * @param sink the hash of the connector's name, or empty in the shorter form
  * @param formerHandlers the sink's {@code skald.former.handlers}
  * @param refuse whether the sink can't read the record, and only wants a refusal stored
+ * @param mustSucceed whether a call that follows this one waits even if this one was refused
  * @param listed the hash codes of the sink's handlers, in eight hex digits each
  */
 public record RecordKey(
@@ -27,13 +28,16 @@ public record RecordKey(
     String sink,
     List<String> formerHandlers,
     boolean refuse,
+    boolean mustSucceed,
     String listed) {
   private static final String PREFIX = "kafka:";
   private static final int MOST_DIGITS = 18;
   private static final Pattern RECORD = Pattern.compile("kafka:[^:]+:\\d+:\\d+:(?:-?\\d+|null):");
   private static final Pattern FORM =
       Pattern.compile(
-          "(" + RECORD + ")([^:]+)(?::([0-9a-f]{16}):([^:]*):(call|refuse)(?::([0-9a-f]+))?)?");
+          "("
+              + RECORD
+              + ")([^:]+)(?::([0-9a-f]{16}):([^:]*):(call|refuse|done)(?::([0-9a-f]+))?)?");
 
   /**
    * The shorter form. The time tells a record from one at the same offset of a topic that was
@@ -66,13 +70,14 @@ public record RecordKey(
         named ? parts.group(3) : "",
         named && !parts.group(4).isEmpty() ? List.of(parts.group(4).split(",", -1)) : List.of(),
         "refuse".equals(parts.group(5)),
+        "done".equals(parts.group(5)),
         Objects.toString(parts.group(6), ""));
   }
 
   /** The same for a start's key, which has the shorter form and no handler. */
   public static @Nullable RecordKey parseStart(String text) {
     return RECORD.matcher(text).matches()
-        ? new RecordKey(text, text, "", "", List.of(), false, "")
+        ? new RecordKey(text, text, "", "", List.of(), false, false, "")
         : null;
   }
 
