@@ -120,7 +120,8 @@ final class WatchRoutes {
                   answer -> forBrowser(in, answer),
                   watching.places()::release)
               .next();
-        });
+        },
+        refusal -> forBrowser(in, EventStream.refusal(refusal)));
   }
 
   /** A token that has expired or been revoked during the wait is shown nothing. */

@@ -107,7 +107,7 @@ final class Exchange implements Streaming.Sink, Runnable {
         throw new Rejection(415, "Send the body without a Content-Encoding");
       }
       if (found.authenticated()) {
-        hold(OVERHEAD + request.target().length());
+        holdHead(request, found.action());
       }
       route = found;
       if (asksFirst) {
@@ -212,6 +212,16 @@ final class Exchange implements Streaming.Sink, Runnable {
     }
     bytes.getBytes(bytes.readerIndex(), body, length, count);
     length = needed;
+  }
+
+  private void holdHead(RequestHead request, Router.Action action) throws Rejection {
+    try {
+      hold(OVERHEAD + request.target().length());
+    } catch (Rejection full) {
+      throw action instanceof Streaming streaming
+          ? new Rejection(streaming.refusal().apply(full.answer()))
+          : full;
+    }
   }
 
   private void hold(int bytes) throws Rejection {

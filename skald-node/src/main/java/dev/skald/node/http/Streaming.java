@@ -1,9 +1,14 @@
 package dev.skald.node.http;
 
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
-/** An action whose answer may be written in parts, as they come. */
-public record Streaming(Source source) implements Router.Action {
+/**
+ * An action whose answer may be written in parts, as they come.
+ *
+ * @param refusal gives the server's own refusal in the form that this action's client expects
+ */
+public record Streaming(Source source, UnaryOperator<Answer> refusal) implements Router.Action {
   /** Makes the parts. It ends by calling {@link Sink#accept} once, on the same loop. */
   public interface Source {
     void start(Sink sink);

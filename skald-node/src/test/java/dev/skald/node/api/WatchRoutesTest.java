@@ -2,6 +2,7 @@ package dev.skald.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -20,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -155,6 +157,24 @@ class WatchRoutesTest extends ApiFixture {
     assertThat(get(WATCH + "?token=" + issue("wallet/c1"), EVENTS).body())
         .contains("event: problem", "429");
     assertThat(seen).isEmpty();
+  }
+
+  @Test
+  void aStreamThatFindsTheNodesMemoryFullIsToldSoAsAnEvent() throws Exception {
+    start(HttpServer.Limits.of(100, 1 << 20), null);
+    String token = issue("wallet/c1");
+    gate = new CompletableFuture<>();
+    try (Wire filler = new Wire(port)) {
+      filler.send(Wire.request("POST /v1/objects/wallet/c1/add", CLIENT, "1".repeat(1_047_000)));
+      await().until(() -> !seen.isEmpty());
+
+      HttpResponse<String> stream =
+          get(WATCH + "?token=" + token, EVENTS[0], EVENTS[1], "Origin", ORIGIN);
+
+      assertThat(stream.statusCode()).isEqualTo(200);
+      assertThat(stream.body()).contains("event: problem", "429");
+      assertThat(stream.headers().firstValue("access-control-allow-origin")).contains(ORIGIN);
+    }
   }
 
   private Response revokeShop() {
