@@ -1,18 +1,49 @@
 import dev.skald.api.*;
 import dev.skald.node.Skald;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.URI;
-import java.time.Duration;
+import java.time.*;
+import java.util.*;
 
 /** The application whose steps the workers under test run. Each sale calls both languages. */
 public class Points {
   public record Taken(long amount) {}
 
+  public record Values(
+      boolean flag,
+      int count,
+      long cents,
+      float ratio,
+      double rate,
+      BigDecimal price,
+      BigInteger huge,
+      String text,
+      byte[] bytes,
+      UUID id,
+      URI link,
+      Currency currency,
+      DayOfWeek day,
+      Instant instant,
+      OffsetDateTime offset,
+      LocalDateTime local,
+      LocalDate date,
+      LocalTime time,
+      Duration duration,
+      Optional<String> note,
+      List<Double> rates,
+      Map<String, Taken> taken) {}
+
   public record TypeScript(URI endpoint, String secret) implements RemoteService {
     public record Take(String id, long amount, String padding) implements RemoteStep<Taken> {}
+
+    public record Echo(Values values) implements RemoteStep<Values> {}
   }
 
   public record Python(URI endpoint, String secret) implements RemoteService {
     public record Take(String id, long amount, String padding) implements RemoteStep<Taken> {}
+
+    public record Echo(Values values) implements RemoteStep<Values> {}
   }
 
   public record Sale(String first, String second, long amount, String padding, boolean waits) {
@@ -35,6 +66,15 @@ public class Points {
             return taken;
           });
 
+  static final Saga<Values, Values> ECHO =
+      Saga.of(
+          "echo",
+          Values.class,
+          plan -> {
+            var first = plan.step("typescript", (values, done) -> new TypeScript.Echo(values));
+            return plan.step("python", (values, done) -> new Python.Echo(done.get(first)));
+          });
+
   public static void main(String[] args) {
     Skald.run(
         args,
@@ -44,7 +84,8 @@ public class Points {
           return App.named("points")
               .service(RemoteService.of("typescript", TypeScript.class, typescript))
               .service(RemoteService.of("python", Python.class, python))
-              .saga(SALE);
+              .saga(SALE)
+              .saga(ECHO);
         });
   }
 }

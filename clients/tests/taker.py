@@ -1,6 +1,7 @@
 """The worker under test, as a WSGI and an ASGI application. workers.py explains `act`."""
 
 import asyncio
+import datetime as dt
 import os
 import threading
 import time
@@ -9,6 +10,7 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any
+from uuid import UUID
 
 from psycopg import AsyncConnection, AsyncCursor, Connection, Cursor, Error
 from psycopg.rows import dict_row
@@ -45,6 +47,42 @@ class Price:
     coupon_code: str | None = None
 
 
+@dataclass
+class Amount:
+    amount: int
+
+
+@dataclass
+class Values:
+    flag: bool
+    count: int
+    cents: int
+    ratio: float
+    rate: float
+    price: Decimal
+    huge: int
+    text: str
+    bytes: bytes
+    id: UUID
+    link: str
+    currency: str
+    day: str
+    instant: dt.datetime
+    offset: dt.datetime
+    local: dt.datetime
+    date: dt.date
+    time: dt.time
+    duration: dt.timedelta
+    rates: list[float]
+    taken: dict[str, Amount]
+    note: str | None = None
+
+
+@dataclass
+class Echo:
+    values: Values
+
+
 def taken(mood: str, amount: int) -> Taken:
     mood = mood.removeprefix("stray ")
     if mood == "refuse":
@@ -72,6 +110,7 @@ def wsgi() -> Worker[Connection]:
 
     worker = Worker(SECRETS, Postgres(ConnectionPool(min_size=1, max_size=10, open=True).connection))
     worker.step("take", Take, Taken, run, lambda step, result, call: run(Take(step.id, -result.amount), call))
+    worker.step("echo", Echo, Values, lambda step, call: step.values, lambda step, result, call: None)
     worker.step("mixed", Mixed, Mixed, lambda step, call: step, lambda step, result, call: None)
     worker.step("price", Price, Price, lambda step, call: step, lambda step, result, call: None)
     return worker

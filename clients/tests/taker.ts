@@ -49,6 +49,12 @@ const worker = new Worker({ secrets, ledger: postgres<pg.PoolClient>(pool) }).st
   undo: ({ id }, { amount }, { db, key }) => act(db, id, -amount, key),
 });
 const [mixed, price] = [echo((json) => Mixed.parse(json)), echo((json) => Price.parse(json))];
+worker.step("echo", {
+  input: (json) => z.object({ values: z.unknown() }).parse(json),
+  result: (json): unknown => json,
+  run: ({ values }) => Promise.resolve(values),
+  undo: () => Promise.resolve(),
+});
 worker.step("mixed", mixed).step("price", price);
 
 const [kind, port, hostname] = [process.argv[2], Number(process.argv[3]), "127.0.0.1"];

@@ -142,3 +142,61 @@ def test_each_step_stands_once_or_is_undone_through_kills_a_split_a_deploy_and_a
             for id, order in orders.items():
                 restored.start(id, order)
             audit(restored)
+
+
+USUAL = {
+    "flag": True,
+    "count": 7,
+    "cents": 1250,
+    "ratio": 0.1,
+    "rate": 2.0,
+    "price": 19.99,
+    "huge": 1,
+    "text": "",
+    "bytes": "",
+    "id": "123e4567-e89b-12d3-a456-426614174000",
+    "link": "https://shop.example/a?b=c",
+    "currency": "EUR",
+    "day": "MONDAY",
+    "instant": "2030-01-31T09:00:00Z",
+    "offset": "2030-01-31T09:00:00+05:30",
+    "local": "2030-01-31T09:00:00",
+    "date": "2030-01-31",
+    "time": "09:00:00",
+    "duration": "PT0S",
+    "note": None,
+    "rates": [],
+    "taken": {},
+}
+EXTREME = USUAL | {
+    "count": -(2**31),
+    "cents": 2**63 - 1,
+    "ratio": 3.4028235e38,
+    "rate": 1e-300,
+    "price": 20,
+    "huge": -(10**40),
+    "text": 'Zoë "\U0001f39f"\n',
+    "bytes": "/+8A",
+    "instant": "1969-12-31T23:59:59.123456Z",
+    "time": "23:59:59.123456",
+    "duration": "PT49H30M0.5S",
+    "note": "a gift",
+    "rates": [2.5, 1e20, -1.0],
+    "taken": {"snake_case": {"amount": -(2**63)}},
+}
+
+
+def test_each_kind_of_value_passes_through_both_workers_unchanged(database, tmp_path):
+    with (
+        Worker(database, "http") as typescript,
+        Worker(database, "wsgi") as python,
+        Shop(tmp_path / "cluster").up("--nodes", 1, *founding(typescript, python)) as shop,
+    ):
+        for id, values in enumerate([USUAL, EXTREME]):
+            assert shop.request("PUT", f"sagas/echo/{id}", values)
+
+            def ended(id=id):
+                saga = shop.request("GET", f"sagas/echo/{id}")
+                return saga if saga["status"] != "running" or "stalled" in saga else None
+
+            assert until(ended) == {"status": "completed", "result": values}
