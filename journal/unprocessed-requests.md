@@ -14,6 +14,7 @@ RFC 9113, section 8.7, promises that a stream beyond a GOAWAY's last id, or one 
 - **Believing only GOAWAY.** No server is known to lie in one. But the last promise was broken by a popular proxy, on purpose, and nothing would show it if this one were.
 - **Chosen: believe neither, and keep clear of the GOAWAY.** A first connection takes 1,000 requests, which is nginx's limit. If it gets no GOAWAY, later ones take ten times as many. If a GOAWAY cuts requests off, later ones stop where it came.
 
+With a real nginx 15 ms away (`checks/finds/nginx-ends-connections`), 0 of 7,502 sagas waited at its default limit. With a limit of 700, one did. Each is one run.
 So a limit that is a power of ten from 1,000 costs no doubt, and another costs it once for each loop. A reload of the server still leaves the requests that cross it in doubt, as on HTTP/1.1.
 
 ## Keep-alive hints

@@ -95,16 +95,17 @@ export class Steps<Db> {
 
   add<Input, Result>(name: string, step: Step<Db, Input, Result>): void {
     if (this.#steps.has(name)) throw new RangeError(`The step ${name} is added twice`);
-    const typed = (input: Json) => understood(400, `the input does not fit ${name}`, () => parsed(step.input, input));
+    const [ofInput, ofResult] = [step.input.bind(step), step.result.bind(step)];
+    const typed = (input: Json) => understood(400, `the input does not fit ${name}`, () => parsed(ofInput, input));
     this.#steps.set(name, {
       async run(input, { key, db }) {
         const result = stringify(await lend(db, (db) => step.run(typed(input), { key, db })));
         if (Buffer.byteLength(result) > MOST_RESULT_BYTES) throw new Unfit(500, "the result is too large");
-        understood(500, `the result does not fit ${name}`, () => parsed(step.result, json(result)));
+        understood(500, `the result does not fit ${name}`, () => parsed(ofResult, json(result)));
         return result;
       },
       undo: (input, result, { key, db }) =>
-        lend(db, (db) => step.undo(typed(input), parsed(step.result, result), { key, db })),
+        lend(db, (db) => step.undo(typed(input), parsed(ofResult, result), { key, db })),
     });
   }
 
