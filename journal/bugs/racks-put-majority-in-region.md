@@ -23,3 +23,6 @@ Racks and machines keep the old limit of twice the share.
 `SmallZoneTest` and one case of `RebalancerTest` had asserted the exposed layouts, and now assert the safe ones.
 
 **Considered.** Only reordering the weights would have mended the find. It would not have mended unequal zones, because the planner raised its tolerance whenever most nodes were left over.
+
+**What the fix broke.** An older check, `three-copies-in-one-zone`, then found that a fifth node in a zone beside two zones of one got no replica. That zone now holds just one copy of each shard, so its nodes are all below the cluster's mean, and none was allowed to give.
+The planner now measures a node against its *fair share*, which is what its zone lets it hold. Using that share everywhere made nearly equal zones copy too much (10.5 shares for one node, against `ChurnTest`'s limit of 10), so a share within 30% of the mean counts as the mean.

@@ -1,9 +1,11 @@
 package dev.skald.core.directory;
 
+import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A placement of shards that a {@link Plan} is working on, and what each change to it would cost.
@@ -19,9 +21,12 @@ final class Draft {
   private static final double PRICE_OF_COPY = 0.01;
   private static final double PRICE_OF_NEW_PAIR = 0.01;
 
-  // The least and the most data that a move leaves on a node, as multiples of the mean.
+  // The least and the most data that a move leaves on a node, as multiples of its fair share.
   private static final double EMPTIEST = 0.5;
   private static final double FULLEST = 1.5;
+
+  /** A fair share that is this close to the mean counts as the mean. */
+  private static final double NEARLY_EQUAL = 0.3;
 
   /**
    * Each copy's part of a weight is a multiple of this, so that sums are exact, and an undone
@@ -68,7 +73,10 @@ final class Draft {
   private final double[] most;
   private final double meanShare;
 
-  Draft(ClusterState state, int members, int loops) {
+  /** By node, what its zone lets it hold, as a multiple of the mean. */
+  private final double[] fair;
+
+  Draft(ClusterState state, int loops) {
     this.state = state;
     state.nodes().forEach(node -> byNode.add(new ArrayList<>()));
     leading = new double[byNode.size()];
@@ -76,7 +84,15 @@ final class Draft {
     leadingByLoop = new double[byNode.size()][loops];
     least = new double[byNode.size()];
     most = new double[byNode.size()];
-    meanShare = (double) state.copies() / members;
+    List<String> members = state.members().stream().map(NodeSpec::zone).toList();
+    meanShare = (double) state.copies() / members.size();
+    Map<String, Double> byZone = Zones.of(members, state.copies()).fairShares();
+    // A nearly equal zone counts as equal, or each new node would move every other's mark.
+    fair =
+        state.nodes().stream()
+            .mapToDouble(node -> byZone.getOrDefault(node.zone(), 1.0))
+            .map(share -> Math.abs(share - 1) < NEARLY_EQUAL ? 1 : Math.max(GRAIN, share))
+            .toArray();
   }
 
   void add(ShardSpec spec, double weight, boolean movable, List<Integer> nodes) {
@@ -109,23 +125,25 @@ final class Draft {
     return (leadingByLoop[node][loopOf(shard)] + added) * leadingByLoop[node].length;
   }
 
-  /** The weight that it holds, divided by the number of copies so that it has the same mean. */
+  /** The weight that it holds, divided by the number of copies and by its fair share. */
   double holding(int node) {
-    return holding[node];
+    return holding[node] / fair[node];
   }
 
   /** Whether the shard can go there without draining a node or piling data on one. */
   boolean fits(Shard shard, List<Integer> nodes) {
     ShardSpec spec = shard.spec;
     return without(shard.nodes, nodes).stream()
-            .allMatch(n -> !spec.isOn(n) || least[n] - spec.share() >= EMPTIEST * meanShare)
+            .allMatch(
+                n -> !spec.isOn(n) || least[n] - spec.share() >= EMPTIEST * meanShare * fair[n])
         && without(nodes, shard.nodes).stream().allMatch(node -> hasRoom(node, shard));
   }
 
   /** An empty node has room for a shard of any size. */
   boolean hasRoom(int node, Shard shard) {
     double share = shard.spec.share();
-    return shard.spec.isOn(node) || most[node] + share <= Math.max(share, FULLEST * meanShare);
+    return shard.spec.isOn(node)
+        || most[node] + share <= Math.max(share, FULLEST * meanShare * fair[node]);
   }
 
   void place(Shard shard, List<Integer> nodes) {

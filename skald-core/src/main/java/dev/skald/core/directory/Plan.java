@@ -97,7 +97,7 @@ final class Plan {
     leaders = (int) members.stream().filter(state::meantToLead).count();
     copysets = new Copysets(state, earlier.copysets());
     // A node is meant to have a loop for each shard that it leads.
-    draft = new Draft(state, members.size(), Math.max(1, shardsPerNode));
+    draft = new Draft(state, Math.max(1, shardsPerNode));
     guests = new GuestReplicas(state, draft, copysets, members, busy);
     splitsOn = new int[state.nodes().size()];
 

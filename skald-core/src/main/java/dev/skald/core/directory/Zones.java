@@ -83,6 +83,36 @@ public final class Zones {
         || sizes.getOrDefault(node.zone(), 0) - gone <= (long) sets * limit;
   }
 
+  /**
+   * By zone, the data that a node holds if all are as even as the least excess allows, as a
+   * multiple of the mean.
+   */
+  Map<String, Double> fairShares() {
+    boolean safe = leastExcess() == 0;
+    double low = 0;
+    double high = 1;
+    for (int halvings = 0; halvings < 40; halvings++) {
+      double level = (low + high) / 2;
+      double held = unzoned * level;
+      for (int size : sizes.values()) {
+        held += size * shareAt(level, size, safe);
+      }
+      low = held < copies ? level : low;
+      high = held < copies ? high : level;
+    }
+    double level = high;
+    Map<String, Double> shares = new HashMap<>(Map.of("", level));
+    sizes.forEach((zone, size) -> shares.put(zone, shareAt(level, size, safe)));
+    shares.replaceAll((zone, share) -> share * total / copies);
+    return shares;
+  }
+
+  /** A zone holds at most its limit if a safe layout exists, and otherwise at least that. */
+  private double shareAt(double level, int size, boolean safe) {
+    double bound = Math.min(1, (double) limit / size);
+    return safe ? Math.min(level, bound) : Math.max(level, bound);
+  }
+
   /** How many of the nodes so many copysets can take with no excess. */
   private int places(int sets) {
     return unzoned + sizes.values().stream().mapToInt(size -> Math.min(size, sets * limit)).sum();

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No zone holds enough of a shard's copies to stop it, if any layout avoids that. */
 class ZoneSafetyTest {
@@ -61,6 +63,30 @@ class ZoneSafetyTest {
             n -> new Site("z" + "ababcababc".charAt(n), "r" + "1121131111".charAt(n), "m" + n));
 
     assertThat(cluster.topology.shards()).allMatch(shard -> outlastsAnyZone(cluster, shard));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"abcaaa, 3", "abcaaaaaaaaa, 3", "abaaaa, 3", "abcbaaaa, 5", "abcabcaaaa, 3"})
+  void aNodeThatJoinsTheLargestZoneGetsItsShareOfThat(String zones, int copies) {
+    int size = zones.length();
+    PaperCluster cluster =
+        new PaperCluster(
+            size,
+            2,
+            copies,
+            n -> new Site(n < size ? zones.substring(n, n + 1) : "a", "", "m" + n));
+    cluster.growTo(size + 1);
+    cluster.settle();
+
+    List<Overview.Node> nodes = cluster.overview().nodes();
+    double usual =
+        nodes.stream()
+            .filter(n -> n.zone().equals("a"))
+            .mapToDouble(Overview.Node::share)
+            .average()
+            .orElseThrow();
+    assertThat(nodes.getLast().share()).isGreaterThan(0.4 * usual);
+    assertThat(nodes.getLast().leads()).isPositive();
   }
 
   @Test
