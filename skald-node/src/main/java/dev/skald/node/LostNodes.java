@@ -235,7 +235,7 @@ final class LostNodes {
     }
     return gone.size() == lost.size()
         ? null
-        : ("Nothing was done, since a shard would be left without a majority. First start %s again, with an empty data folder, on any machine. Then name only %s")
+        : "Nothing was done, since a shard would be left without a majority. First start %s again, with an empty data folder, on any machine. Then name only %s"
             .formatted(
                 String.join(", ", namesOf(without(lost, gone))), String.join(",", namesOf(gone)));
   }
