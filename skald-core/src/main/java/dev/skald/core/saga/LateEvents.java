@@ -1,5 +1,6 @@
 package dev.skald.core.saga;
 
+import dev.skald.core.channel.Envelope;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
@@ -20,6 +21,13 @@ record LateEvents(TurnContext context) {
     }
   }
 
+  /** The same for one that a handler has sent. */
+  void taken(Envelope.Signal signal) {
+    if (context.catalog.hasWebhooks()) {
+      context.names.use(context.names.rowOfSignalOutsideLedger(signal.saga(), signal.name()));
+    }
+  }
+
   /** What to answer a signal whose saga was not found for that reason. */
   Failure answer(Request.Signal signal, Failure missing) {
     if (missing.code() != ResultCode.GONE || signal.offer() == null) {
@@ -28,7 +36,7 @@ record LateEvents(TurnContext context) {
     return context.names.isUsed(rowOf(signal))
         ? new Failure(
             ResultCode.GONE,
-            "the saga has expired, and had that signal from a client or from an event with no id. Settle this event if it is another payment")
+            "the saga has expired, and had that signal from a client, a handler or an event with no id. Settle this event if it is another payment")
         : new Failure(ResultCode.CONFLICT, "the saga ended without that event, and has expired");
   }
 

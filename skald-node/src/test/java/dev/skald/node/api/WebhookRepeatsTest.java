@@ -57,6 +57,14 @@ class WebhookRepeatsTest extends ApiFixture {
       }
     }
 
+    record Settle(String bill) implements Event<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        turn.signal(BILL, bill, "paid", new Receipt(Instant.EPOCH, null));
+        return till;
+      }
+    }
+
     record Tagged(String payment, Collection<String> tags, Map<String, Object> details)
         implements Event<Till> {
       @Override
@@ -380,6 +388,24 @@ class WebhookRepeatsTest extends ApiFixture {
 
     Delivery credit = Delivery.call(new Till.Add(5), "t1", "e1", created);
     assertThat(post("psp", unnamed.orElse(credit))).isEqualTo(409);
+    assertThat(cents("t1")).isZero();
+  }
+
+  @Test
+  void norIfAHandlerGaveItThatSignal() throws IOException {
+    begin("psp");
+    deploy(
+        shop(0).webhook("bank", (header, body, now) -> true, byte[].class, body -> delivery),
+        "psp");
+    send(Request.start("bill", "b", Json.write(1), 0));
+    assertThat(post("bank", Delivery.call(new Till.Settle("b"), "t1", "e0", created)))
+        .isEqualTo(200);
+    cluster.time().runFor(1000);
+    cluster.time().skip(3 * DAY);
+    cluster.time().runFor(60_000);
+
+    Delivery paid = Delivery.signal(BILL, "b", "paid", new Receipt(Instant.EPOCH, null));
+    assertThat(post("psp", paid.orElse(add("t1", 5)))).isEqualTo(409);
     assertThat(cents("t1")).isZero();
   }
 
