@@ -388,7 +388,14 @@ class ArchiveTest {
               stage.client.call("tape", tapes.getLast(), new Tape.Append(2, false, NONE, ""));
           Request first =
               stage.client.call("tape", tapes.getFirst(), new Tape.Append(1, false, NONE, ""));
-          stage.time.runFor(cut - millisBefore - stage.time.trueMillis());
+          // With this one's batch on its way, the later write may join the batch that ends in the
+          // cut.
+          Request other =
+              stage.client.call(
+                  "tape", stage.keyOn(1, "tape"), new Tape.Append(1, false, NONE, ""));
+          stage.time.runFor(cut - millisBefore - 1 - stage.time.trueMillis());
+          sleeper.submit(List.of(other), done -> {});
+          stage.time.runFor(1);
           stage.time.afterMillis(
               millisBefore + 40,
               () ->

@@ -8,12 +8,15 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /**
@@ -23,6 +26,10 @@ import software.amazon.awssdk.services.s3.S3Client;
 public final class S3Provider implements ObjectStore.Provider {
   @Override
   public ObjectStore open(BucketAccess access) {
+    // The JDK otherwise closes all but five idle connections, and each then holds a port for a
+    // minute.
+    System.getProperties()
+        .putIfAbsent("http.maxConnections", String.valueOf(2 * ObjectStore.AT_ONCE));
     Encryption encryption = new Encryption(access.key());
     S3Client client =
         S3Client.builder()
@@ -34,8 +41,8 @@ public final class S3Provider implements ObjectStore.Provider {
                 settings ->
                     settings
                         .defaultProfileFile(ProfileFile.aggregator().build())
-                        // Such as for a listing that breaks off.
-                        .retryStrategy(retry -> retry.retryOnException(SdkClientException.class))
+                        .retryStrategy(retries())
+                        .apiCallTimeout(Duration.ofMinutes(6))
                         .apiCallAttemptTimeout(Duration.ofMinutes(2)))
             .httpClient(
                 new AbortableHttpClient(
@@ -53,6 +60,19 @@ public final class S3Provider implements ObjectStore.Provider {
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .build();
     return new S3Store(client, access.address(), encryption);
+  }
+
+  /** A restore makes up to a million requests, and must outlast a store that refuses some. */
+  private static RetryStrategy retries() {
+    BackoffStrategy pauses =
+        BackoffStrategy.exponentialDelay(Duration.ofMillis(50), Duration.ofSeconds(1));
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(10)
+        .circuitBreakerEnabled(false)
+        .backoffStrategy(pauses)
+        .throttlingBackoffStrategy(pauses)
+        .retryOnException(SdkClientException.class) // Such as for a listing that breaks off.
+        .build();
   }
 
   private static AwsCredentials credentials(BucketAccess access) {

@@ -2,15 +2,16 @@ package dev.skald.s3;
 
 import dev.skald.node.backup.ObjectStore;
 import dev.skald.node.config.BucketAddress;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ final class S3Store implements ObjectStore {
   /** S3 takes 10,000 parts of at least 5 MiB, so a file may have 80 GiB. */
   private static final int PART_BYTES = 8 << 20;
 
+  /** Two of the cipher's blocks, since it reads past the first to see whether that is the last. */
+  private static final int START_BYTES = 8 << 10;
+
+  private static final Pattern FROM_START = Pattern.compile("bytes 0-[0-9]+/([0-9]{1,18})");
   private static final Pattern RANGE = Pattern.compile("bytes ([0-9]{1,18})-");
 
   private final S3Client client;
@@ -41,29 +46,54 @@ final class S3Store implements ObjectStore {
 
   @Override
   public List<String> list(String start) throws IOException {
-    return list(start, list -> {}, path -> true);
+    List<String> paths = new ArrayList<>();
+    list(start, list -> {}, paths::add);
+    return paths;
   }
 
   @Override
-  public List<String> list(String start, String from, String to) throws IOException {
-    return list(start, list -> list.startAfter(keyOf(from)), path -> path.compareTo(to) < 0);
+  public void list(String start, String from, Visitor visitor) throws IOException {
+    list(start, list -> list.startAfter(keyOf(from)), visitor);
   }
 
-  private List<String> list(
-      String start, Consumer<ListObjectsV2Request.Builder> options, Predicate<String> goesOn)
+  private void list(String start, Consumer<ListObjectsV2Request.Builder> options, Visitor visitor)
       throws IOException {
     try {
-      return client
-          .listObjectsV2Paginator(
-              list -> options.accept(list.bucket(address.bucket()).prefix(keyOf(start))))
-          .contents()
-          .stream()
-          .map(object -> object.key().substring(address.prefix().length()))
-          .takeWhile(goesOn)
-          .toList();
+      var pages =
+          client.listObjectsV2Paginator(
+              list -> options.accept(list.bucket(address.bucket()).prefix(keyOf(start))));
+      for (var page : pages) {
+        for (var object : page.contents()) {
+          if (!visitor.goesOnAfter(object.key().substring(address.prefix().length()))) {
+            return;
+          }
+        }
+      }
     } catch (SdkException e) {
       throw failure("list", "", e);
     }
+  }
+
+  /** An answer that is left unread costs its connection, so it asks for little and reads it all. */
+  @Override
+  public InputStream getStart(String path, String label) throws IOException {
+    try (var start =
+        client.getObject(
+            get ->
+                get.bucket(address.bucket())
+                    .key(keyOf(path))
+                    .range("bytes=0-" + (START_BYTES - 1)))) {
+      Matcher range = FROM_START.matcher(String.valueOf(start.response().contentRange()));
+      if (range.matches()) {
+        long size = Long.parseLong(range.group(1));
+        InputStream first = new ByteArrayInputStream(start.readNBytes(START_BYTES + 1));
+        var download = new Download(first, size, at -> rest(path, start.response().eTag(), at));
+        return encryption.decrypt(download, size, label, urlOf(path));
+      }
+    } catch (SdkException | IOException noRange) {
+      // A plain request needs no range, goes on if it breaks off, and says what is wrong.
+    }
+    return get(path, label);
   }
 
   @Override

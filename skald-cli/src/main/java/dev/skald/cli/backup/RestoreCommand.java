@@ -9,13 +9,13 @@ import dev.skald.cli.local.ClusterFile;
 import dev.skald.cli.local.ClusterOptions;
 import dev.skald.cli.local.FolderCommand;
 import dev.skald.cli.local.Preflight;
-import dev.skald.core.archive.ReplayPlan;
 import dev.skald.core.port.DamagedException;
 import dev.skald.model.deploy.Manifest;
 import dev.skald.model.json.Notations;
 import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.BucketAccess;
+import dev.skald.node.backup.Replay;
 import dev.skald.node.backup.RestorePoint;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
@@ -171,15 +171,15 @@ public final class RestoreCommand extends FolderCommand {
     try (BackupBucket bucket = BackupBucket.forReading(from)) {
       RestorePoint point = choosePoint(bucket);
       BackupStore.Contents backup = withItsCode(point, bucket);
-      List<ReplayPlan> replayPlans = point.replayPlans().isEmpty() ? null : point.replayPlans();
+      Replay replay = point.replayOf(all -> true);
       if (!nodesDownload()) {
-        return new Restored(point.describe(), restoreHere(backup, replayPlans, bucket));
+        return new Restored(point.describe(), restoreHere(backup, replay, bucket));
       }
-      ClusterFile cluster = prepare(backup, replayPlans, bucket);
-      RestorePlan plan = plan(cluster, backup, replayPlans);
+      ClusterFile cluster = prepare(backup, replay, bucket);
+      RestorePlan plan = plan(cluster, backup, replay);
       for (ClusterFile.Node node : cluster.nodes()) {
         Path config = Path.of(node.config());
-        RestorePlan own = plan.forNode(NodeConfig.load(config));
+        RestorePlan own = plan.forNode(NodeConfig.load(config), point);
         new RestoreFile(cluster.id().orElseThrow(), from.address(), point.backup(), own)
             .writeBeside(config);
       }
@@ -330,8 +330,7 @@ public final class RestoreCommand extends FolderCommand {
 
   /** Writes all of the new cluster but its data and {@code cluster.json}. */
   private ClusterFile prepare(
-      BackupStore.Contents backup, @Nullable List<ReplayPlan> replayPlans, BackupStore store)
-      throws IOException {
+      BackupStore.Contents backup, @Nullable Replay replay, BackupStore store) throws IOException {
     BackupStore.Origin origin = settingsKey.open(backup.origin(), options.givenApp().keySet());
     Path code = claimDir().toRealPath().resolve("code-from-backup");
     boolean deployed = options.namesCode();
@@ -341,23 +340,23 @@ public final class RestoreCommand extends FolderCommand {
     }
     options.appChangedFrom(origin).forEach(name -> changes.add("restore changed app." + name));
     options.inherit(origin, deployed ? "" : Origins.unpack(origin, store, code), example);
-    options.keepGrowing(origin, (replayPlans == null ? backup.shards() : replayPlans).size());
+    options.keepGrowing(origin, (replay == null ? backup.shards() : replay.shards()).size());
     ClusterFile cluster = options.prepareWithoutData(dir, example);
     Folders.delete(code);
     return cluster;
   }
 
   private RestorePlan plan(
-      ClusterFile cluster, BackupStore.Contents backup, @Nullable List<ReplayPlan> replayPlans)
+      ClusterFile cluster, BackupStore.Contents backup, @Nullable Replay replay)
       throws IOException, InterruptedException {
     return new RestorePlan(
-        changes, options.namesCode() ? buildToCheck(cluster, backup.format()) : null, replayPlans);
+        changes, options.namesCode() ? buildToCheck(cluster, backup.format()) : null, replay);
   }
 
   private ClusterFile restoreHere(
-      BackupStore.Contents backup, @Nullable List<ReplayPlan> replayPlans, BackupStore store)
+      BackupStore.Contents backup, @Nullable Replay replay, BackupStore store)
       throws IOException, InterruptedException {
-    ClusterFile cluster = prepare(backup, replayPlans, store);
+    ClusterFile cluster = prepare(backup, replay, store);
     List<NodeConfig> configs =
         cluster.nodes().stream().map(node -> NodeConfig.load(Path.of(node.config()))).toList();
     if (configs.stream().map(config -> config.data().normalize()).distinct().count()
@@ -366,7 +365,7 @@ public final class RestoreCommand extends FolderCommand {
           "These settings give several nodes one data folder here; leave out --set data, and move"
               + " each node's folder afterwards");
     }
-    RestorePlan plan = plan(cluster, backup, replayPlans);
+    RestorePlan plan = plan(cluster, backup, replay);
     for (NodeConfig config : configs) {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());

@@ -1,6 +1,7 @@
 package dev.skald.cli.backup;
 
 import dev.skald.core.archive.ReplayPlan;
+import dev.skald.core.backup.ShardCut;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.host.Restore;
 import dev.skald.core.host.RestoreCheck;
@@ -8,6 +9,9 @@ import dev.skald.model.deploy.Manifest;
 import dev.skald.model.json.Json;
 import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
+import dev.skald.node.backup.Replay;
+import dev.skald.node.backup.RestorePoint;
+import dev.skald.node.backup.Spool;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.RestoredFolder;
 import java.io.IOException;
@@ -23,25 +27,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes how the new cluster differs from the old one
  * @param build the code that must be able to read the backup, or null if that is not to be checked
- * @param replayPlans each shard's way through the archive, or null for the backup as it is
+ * @param replay the way through the archive, or null for the backup as it is
  */
-record RestorePlan(
-    List<String> changes, @Nullable Manifest build, @Nullable List<ReplayPlan> replayPlans) {
-  /** Without the steps of other nodes' shards, of which a large cluster has millions. */
-  RestorePlan forNode(NodeConfig config) {
-    if (replayPlans == null) {
+record RestorePlan(List<String> changes, @Nullable Manifest build, @Nullable Replay replay) {
+  /** With only what that node needs in order to reach the point. */
+  RestorePlan forNode(NodeConfig config, RestorePoint point) {
+    if (replay == null) {
       return this;
     }
-    List<ShardSpec> shards = restoreOf(config, replayPlans).shards();
-    List<ReplayPlan> own =
-        IntStream.range(0, shards.size())
-            .mapToObj(
-                i ->
-                    shards.get(i).isOn(config.node())
-                        ? replayPlans.get(i)
-                        : replayPlans.get(i).withoutSteps())
-            .toList();
-    return new RestorePlan(changes, build, own);
+    List<ShardSpec> shards = restoreOf(config, replay.shards()).shards();
+    return new RestorePlan(changes, build, point.replayOf(i -> shards.get(i).isOn(config.node())));
   }
 
   private static Restore restoreOf(NodeConfig config, List<ReplayPlan> shards) {
@@ -59,8 +54,14 @@ record RestorePlan(
       throws IOException {
     RestoreCheck check = build == null ? null : new RestoreCheck(build);
     Set<Integer> checked = new HashSet<>();
-    for (NodeConfig node : nodes) {
-      fill(node, saved, backups, check, checked);
+    List<ShardCut> base = saved.stream().map(BackupStore.Shard::cut).toList();
+    try (Spool spool =
+        replay != null && backups instanceof BackupBucket bucket
+            ? Spool.download(bucket.archive(), base, replay, nodes.getFirst().data())
+            : null) {
+      for (NodeConfig node : nodes) {
+        fill(node, saved, backups, spool, check, checked);
+      }
     }
   }
 
@@ -68,12 +69,13 @@ record RestorePlan(
       NodeConfig config,
       List<BackupStore.Shard> saved,
       BackupStore backups,
+      @Nullable Spool spool,
       @Nullable RestoreCheck check,
       Set<Integer> checked)
       throws IOException {
     List<ReplayPlan> all =
-        replayPlans != null
-            ? replayPlans
+        replay != null
+            ? replay.shards()
             : IntStream.range(0, saved.size())
                 .mapToObj(i -> new ReplayPlan(saved.get(i).cut(), i, List.of()))
                 .toList();
@@ -86,15 +88,15 @@ record RestorePlan(
       for (int i = 0; i < shards.size(); i++) {
         ShardSpec shard = shards.get(i);
         if (shard.isOn(config.node())) {
-          ReplayPlan replayPlan = all.get(i);
+          ReplayPlan replayPlan = spool == null ? all.get(i) : spool.withSteps(all.get(i));
           BackupStore.Shard base = saved.get(replayPlan.base());
           data.add(
               shard.id(),
               base.cut().parts(),
               part -> backups.openFile(base.files().get(part)),
               (store, waiter) -> {
-                if (backups instanceof BackupBucket bucket && !replayPlan.steps().isEmpty()) {
-                  replayPlan.replay(store, bucket.archive().sourceOf(replayPlan.steps()), waiter);
+                if (spool != null) {
+                  replayPlan.replay(store, spool, waiter);
                 }
                 if (check != null && checked.add(shard.id())) {
                   check.add(shard, store);

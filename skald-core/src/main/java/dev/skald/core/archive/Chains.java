@@ -8,10 +8,12 @@ import dev.skald.core.backup.Segment;
 import dev.skald.core.backup.ShardCut;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 
@@ -22,8 +24,21 @@ import java.util.Queue;
 public final class Chains {
   private record Start(int shard, Mark mark) {}
 
-  /** How far one shard has been followed. */
-  private record Walk(int shard, int end, int base, Mark mark, List<ReplayPlan.Step> steps) {}
+  /** How far one shard has been followed, and by which steps after those that are settled. */
+  private record Walk(
+      int shard, int end, int base, Mark mark, Trace settled, List<ReplayPlan.Step> steps) {}
+
+  /** What is remembered of settled steps: their objects' sources, and the last one's build. */
+  public record Trace(BitSet sources, OptionalLong build) {
+    private Trace with(List<ReplayPlan.Step> later) {
+      if (later.isEmpty()) {
+        return this;
+      }
+      BitSet all = (BitSet) sources.clone();
+      later.forEach(step -> step.objects().forEach(name -> all.set(Shipment.sourceOf(name))));
+      return new Trace(all, OptionalLong.of(later.getLast().build()));
+    }
+  }
 
   /** A shard whose chain stops at that cut. */
   public record End(int shard, long cut) {}
@@ -31,10 +46,22 @@ public final class Chains {
   private final List<ShardCut> base;
   private final Map<Start, ReplayPlan.Step> steps = new HashMap<>();
   private long furthest;
+  private String lastObject = "";
+
+  // Where every walk begins: at the base, or at the cut that has been settled.
+  private List<Walk> settled = new ArrayList<>();
+  private long start;
 
   /** The backup must have a {@link #cutOf cut}. */
   public Chains(List<ShardCut> base) {
     this.base = base;
+    start = cutOf(base).orElseThrow();
+    Trace none = new Trace(new BitSet(), OptionalLong.empty());
+    for (int i = 0; i < base.size(); i++) {
+      ShardCut shard = base.get(i);
+      settled.add(
+          new Walk(shard.shard(), shard.end(), i, requireNonNull(shard.mark()), none, List.of()));
+    }
   }
 
   /** The cut that a backup shows, or nothing if it is of a format that has no archive. */
@@ -45,19 +72,22 @@ public final class Chains {
   }
 
   public void add(String object, Shipment shipment) {
-    for (Segment.Link link : shipment.links()) {
-      furthest = Math.max(furthest, link.to().cut());
-      Start start = new Start(link.shard(), link.from());
-      ReplayPlan.Step known = steps.get(start);
-      // Two ways on from one state mean that disks were put back. The first way is the one that the
-      // other shards' segments of that time agree with.
-      if (known == null || link.to().time() < known.link().to().time()) {
-        known = new ReplayPlan.Step(link, new ArrayList<>(1));
-        steps.put(start, known);
-      }
-      if (known.link().equals(link)) {
-        known.objects().add(object);
-      }
+    shipment.links().forEach(link -> add(object, shipment.build(), link));
+  }
+
+  public void add(String object, long build, Segment.Link link) {
+    furthest = Math.max(furthest, link.to().cut());
+    lastObject = object.compareTo(lastObject) > 0 ? object : lastObject;
+    Start from = new Start(link.shard(), link.from());
+    ReplayPlan.Step known = steps.get(from);
+    // Two ways on from one state mean that disks were put back. The first way is the one that the
+    // other shards' segments of that time agree with.
+    if (known == null || link.to().time() < known.link().to().time()) {
+      known = new ReplayPlan.Step(link, build, new ArrayList<>(1));
+      steps.put(from, known);
+    }
+    if (known.link().equals(link)) {
+      known.objects().add(object);
     }
   }
 
@@ -76,7 +106,7 @@ public final class Chains {
 
   /** The latest second that every shard has, or the base's own cut if that is later. */
   public long latest() {
-    return Math.max(cutOf(base).orElseThrow(), Cuts.secondOf(firstEnd().cut()));
+    return Math.max(start, Cuts.secondOf(firstEnd().cut()));
   }
 
   /** The latest second up to that cut that no shard has in doubt, or else the base's own cut. */
@@ -94,7 +124,7 @@ public final class Chains {
         second = Cuts.secondOf(link.from().cut());
       }
     }
-    return Math.max(second, cutOf(base).orElseThrow());
+    return Math.max(second, start);
   }
 
   /** Gives each shard of that second in hash order. It must be from the base's to the latest. */
@@ -111,17 +141,70 @@ public final class Chains {
               from.number(), walk.shard, walk.end, from.node(), time, List.of(), walk.mark);
       replayPlans.add(new ReplayPlan(to, walk.base, walk.steps));
     }
-    replayPlans.sort(Comparator.comparingInt(replayPlan -> replayPlan.cut().shard()));
     return replayPlans;
+  }
+
+  /**
+   * Forgets the steps up to that cut, which every shard must have, so that a long archive takes
+   * little memory. No earlier second can then be planned, and plans have only the later steps.
+   */
+  public void settle(long cut) {
+    settled =
+        walk(cut).stream()
+            .map(
+                to ->
+                    new Walk(
+                        to.shard, to.end, to.base, to.mark, to.settled.with(to.steps), List.of()))
+            .toList();
+    start = cut;
+    steps.keySet().removeIf(step -> step.mark.cut() < cut);
+  }
+
+  /** The base's cut, or the one that has been settled. */
+  public long start() {
+    return start;
+  }
+
+  /** How many steps it holds. */
+  public int size() {
+    return steps.size();
+  }
+
+  /** For each shard of the settled cut, in hash order. */
+  public List<Trace> traces() {
+    return settled.stream().map(Walk::settled).toList();
+  }
+
+  /** The greatest name of an object that had a step. */
+  public String lastObject() {
+    return lastObject;
+  }
+
+  /** That plan with its steps from the base, if they are all here. Other shards' need not be. */
+  public Optional<ReplayPlan> wayTo(ReplayPlan target) {
+    List<ReplayPlan.Step> way = new ArrayList<>();
+    ShardCut from = base.get(target.base());
+    Start at = new Start(from.shard(), requireNonNull(from.mark()));
+    for (Start end = new Start(target.cut().shard(), requireNonNull(target.cut().mark()));
+        !at.equals(end); ) {
+      ReplayPlan.Step step = steps.get(at);
+      if (step == null) {
+        return Optional.empty();
+      }
+      int upper = step.link().upper();
+      if (upper != 0 && upper <= end.shard) {
+        at = new Start(upper, at.mark);
+      } else {
+        way.add(step);
+        at = new Start(at.shard, step.link().to());
+      }
+    }
+    return Optional.of(new ReplayPlan(target.cut(), target.base(), way));
   }
 
   /** Follows each shard, and each half that splits off, to that cut or as far as it goes. */
   private List<Walk> walk(long cut) {
-    Queue<Walk> begun = new ArrayDeque<>();
-    for (int i = 0; i < base.size(); i++) {
-      ShardCut shard = base.get(i);
-      begun.add(new Walk(shard.shard(), shard.end(), i, requireNonNull(shard.mark()), List.of()));
-    }
+    Queue<Walk> begun = new ArrayDeque<>(settled);
     List<Walk> ended = new ArrayList<>();
     for (Walk walk; (walk = begun.poll()) != null; ) {
       List<ReplayPlan.Step> taken = new ArrayList<>(walk.steps);
@@ -131,14 +214,16 @@ public final class Chains {
           mark.cut() < cut && (step = steps.get(new Start(walk.shard, mark))) != null; ) {
         int upper = step.link().upper();
         if (upper != 0) {
-          begun.add(new Walk(upper, end, walk.base, mark, List.copyOf(taken)));
+          Trace withSplit = walk.settled.with(List.of(step)); // Only that step tells of this half.
+          begun.add(new Walk(upper, end, walk.base, mark, withSplit, List.copyOf(taken)));
           end = upper;
         }
         taken.add(step);
         mark = step.link().to();
       }
-      ended.add(new Walk(walk.shard, end, walk.base, mark, taken));
+      ended.add(new Walk(walk.shard, end, walk.base, mark, walk.settled, taken));
     }
+    ended.sort(Comparator.comparingInt(Walk::shard));
     return ended;
   }
 }

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 public record ReplayPlan(ShardCut cut, int base, List<Step> steps) {
   private static final int CHECKPOINT_BYTES = 32 << 20;
 
-  /** A segment, and the names of the objects that have it. */
-  public record Step(Segment.Link link, List<String> objects) {}
+  /** A segment, the code that its first shipper ran, and the objects that have it. */
+  public record Step(Segment.Link link, long build, List<String> objects) {}
 
   /** Gives the batches of each step. It is asked in their order. */
   public interface Source {
@@ -32,8 +32,10 @@ public record ReplayPlan(ShardCut cut, int base, List<Step> steps) {
   }
 
   /** The same, for a node that holds no replica of it. */
-  public ReplayPlan withoutSteps() {
-    return new ReplayPlan(cut, base, List.of());
+  public ReplayPlan withoutMark() {
+    ShardCut range =
+        new ShardCut(cut.number(), cut.shard(), cut.end(), cut.node(), cut.time(), List.of());
+    return new ReplayPlan(range, base, List.of());
   }
 
   /** Brings a store that has the base's files to the cut, durably. No application code runs. */

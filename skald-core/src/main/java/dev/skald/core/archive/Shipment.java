@@ -11,11 +11,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Queue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,7 +25,28 @@ import java.util.regex.Pattern;
  * @param build the hash of the code that the node ran
  */
 public record Shipment(int format, long build, List<Segment.Link> links) {
-  private static final Pattern NAME = Pattern.compile("([0-9]{15})-([0-9]{15})-[0-9a-f]{16}");
+  private static final Pattern NAME =
+      Pattern.compile("([0-9]{15})-([0-9]{15})-([0-9a-f]{4})[0-9a-f]{12}");
+
+  /** A salt begins with one of so many numbers, which is its object's source. */
+  public static final int SOURCES = 1 << 16;
+
+  /** A shipper keeps to one source, though 0.6.0 drew one for each object. */
+  public static long saltOf(int source, long random) {
+    return (long) source << 48 | random >>> 16;
+  }
+
+  /** 0 if the name is not that of an object. */
+  public static int sourceOf(String name) {
+    Matcher parts = NAME.matcher(name);
+    return parts.lookingAt() ? Integer.parseInt(parts.group(3), 16) : 0;
+  }
+
+  /** 0 if the name is not that of an object. */
+  public static long lastCutOf(String name) {
+    Matcher parts = NAME.matcher(name);
+    return parts.matches() ? Long.parseLong(parts.group(1)) : 0;
+  }
 
   /**
    * Has the latest cut that the segments reach, the earliest that they follow, and {@code salt}.
@@ -84,31 +103,8 @@ public record Shipment(int format, long build, List<Segment.Link> links) {
     }
   }
 
-  /** Reads an object from its start, and no further than that segment. */
-  public static List<byte[]> batchesIn(InputStream object, Segment.Link wanted) throws IOException {
-    for (Segment.Link link : read(object).links) {
-      List<byte[]> batches = readBatches(object, link);
-      if (link.equals(wanted)) {
-        return batches;
-      }
-    }
-    throw new IOException("An object of the archive has changed since the restore was planned");
-  }
-
-  /** The latest cut that needs none of the segments which can't be read from that object. */
-  public static long intactUpTo(InputStream object) throws IOException {
-    Queue<Segment.Link> unread = new ArrayDeque<>(read(object).links);
-    try {
-      for (; !unread.isEmpty(); unread.remove()) {
-        var unused = readBatches(object, unread.element());
-      }
-    } catch (IOException damaged) {
-      // Nothing after the damage can be read either.
-    }
-    return unread.stream().mapToLong(link -> link.from().cut()).min().orElse(Long.MAX_VALUE);
-  }
-
-  private static List<byte[]> readBatches(InputStream in, Segment.Link link) throws IOException {
+  /** Reads the next segment of an object, which has that link. */
+  public static List<byte[]> readBatches(InputStream in, Segment.Link link) throws IOException {
     List<byte[]> batches = new ArrayList<>();
     for (long number = link.from().batch(); number < link.to().batch(); number++) {
       batches.add(readPiece(in));

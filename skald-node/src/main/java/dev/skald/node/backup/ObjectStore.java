@@ -13,6 +13,14 @@ import java.util.ServiceLoader;
  * thread may use it, but only one may put.
  */
 public interface ObjectStore extends AutoCloseable {
+  /** So many requests may be under way together. The archive's objects are many and small. */
+  int AT_ONCE = 32;
+
+  /** Takes the paths of a listing. */
+  interface Visitor {
+    boolean goesOnAfter(String path) throws IOException;
+  }
+
   /** What {@link ServiceLoader} finds. */
   interface Provider {
     ObjectStore open(BucketAccess access) throws IOException;
@@ -43,11 +51,13 @@ public interface ObjectStore extends AutoCloseable {
   /** The paths that start with {@code start}. */
   List<String> list(String start) throws IOException;
 
-  /** Those of them that are between {@code from} and {@code to}, which a store may find sooner. */
-  default List<String> list(String start, String from, String to) throws IOException {
-    return list(start).stream()
-        .filter(path -> path.compareTo(from) > 0 && path.compareTo(to) < 0)
-        .toList();
+  /** Shows those of them that are after {@code from}, in order. A store need not hold them all. */
+  default void list(String start, String from, Visitor visitor) throws IOException {
+    for (String path : list(start)) {
+      if (path.compareTo(from) > 0 && !visitor.goesOnAfter(path)) {
+        return;
+      }
+    }
   }
 
   /**
@@ -56,6 +66,11 @@ public interface ObjectStore extends AutoCloseable {
    * @param label must be the one with which it was put, so that no object can stand in for another
    */
   InputStream get(String path, String label) throws IOException;
+
+  /** The same, for a reader that will stop within a few kilobytes. */
+  default InputStream getStart(String path, String label) throws IOException {
+    return get(path, label);
+  }
 
   /** The object appears whole or not at all. */
   void put(String path, String label, Content content) throws IOException;

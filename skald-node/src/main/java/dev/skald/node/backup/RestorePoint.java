@@ -7,32 +7,38 @@ import dev.skald.node.backup.BackupStore.Contents;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A moment to restore: a backup, and the way from it through the archive.
  *
- * @param replayPlans none for the backup as it is
- * @param builds the hashes of the code that the shards' leaders ran at that moment
+ * @param shards with no steps, and none at all for the backup as it is
+ * @param traces of each of those
+ * @param lastObject see {@link Replay#lastObject}
  */
 public record RestorePoint(
-    String backup, Contents base, long time, List<ReplayPlan> replayPlans, Set<String> builds) {
+    String backup,
+    Contents base,
+    long time,
+    List<ReplayPlan> shards,
+    List<Chains.Trace> traces,
+    String lastObject) {
 
   /** An archive that ends less raggedly than this is just one whose cluster has stopped. */
   private static final long RAGGED_MILLIS = 3000;
 
   /** The backup as it is. */
   public static RestorePoint of(String backup, Contents base) {
-    return new RestorePoint(backup, base, base.time(), List.of(), Set.of());
+    return new RestorePoint(backup, base, base.time(), List.of(), List.of(), "");
   }
 
   /** The latest second that every shard has after that backup. */
@@ -43,14 +49,14 @@ public record RestorePoint(
     if (Chains.cutOf(base.cuts()).isEmpty()) {
       return of(backup, base);
     }
-    Survey survey = new Survey(bucket, backup, base, Long.MAX_VALUE, warn);
+    Survey survey = new Survey(bucket, backup, base, Long.MAX_VALUE, anyOrder, warn);
     long latest = survey.chains.latest();
     if (survey.chains.furthest() > latest + RAGGED_MILLIS) {
       warn.accept(
           "the archive goes on to %s for some shards, but %s. What came after is lost."
               .formatted(Instant.ofEpochMilli(survey.chains.furthest()), survey.end()));
     }
-    return survey.pointAt(anyOrder ? latest : survey.inOrderUpTo(latest, warn));
+    return survey.pointAt(latest, warn);
   }
 
   /** That time's second, from the latest of these backups that it does not precede. */
@@ -78,7 +84,8 @@ public record RestorePoint(
       throw refusal(time, "The earliest that can is " + Instant.ofEpochMilli(bases.firstKey()));
     }
     long cut = Math.max(base.getKey(), Cuts.secondOf(time.toEpochMilli()));
-    Survey survey = new Survey(bucket, base.getValue(), bucket.read(base.getValue()), cut, warn);
+    Survey survey =
+        new Survey(bucket, base.getValue(), bucket.read(base.getValue()), cut, anyOrder, warn);
     if (survey.chains.latest() < cut) {
       Long next = bases.higherKey(cut);
       throw refusal(
@@ -90,19 +97,23 @@ public record RestorePoint(
                   survey.end(),
                   next == null ? "" : ". The next that can is " + Instant.ofEpochMilli(next)));
     }
-    return survey.pointAt(anyOrder ? cut : survey.inOrderUpTo(cut, warn));
+    return survey.pointAt(cut, warn);
   }
 
   private static ConfigException refusal(Instant time, String others) {
     return new ConfigException(time + " can't be restored. " + others);
   }
 
+  /** The way there for the shards at these places, or null for the backup as it is. */
+  public @Nullable Replay replayOf(IntPredicate own) {
+    List<BitSet> sources = traces.stream().map(Chains.Trace::sources).toList();
+    return shards.isEmpty() ? null : Replay.of(time, shards, sources, lastObject, own);
+  }
+
   /** What an operator is told has been restored. */
   public String describe() {
     String name = "backup " + backup;
-    return replayPlans.isEmpty()
-        ? name
-        : name + " and its archive up to " + Instant.ofEpochMilli(time);
+    return shards.isEmpty() ? name : name + " and its archive up to " + Instant.ofEpochMilli(time);
   }
 
   /**
@@ -110,7 +121,7 @@ public record RestorePoint(
    * Empty if none has, or if a deploy was under way.
    */
   public Optional<Contents> withItsCode(BackupStore store) throws IOException {
-    if (builds.isEmpty() || ranOnly(base)) {
+    if (ranOnly(base)) {
       return Optional.of(base);
     }
     for (String name : store.names().reversed()) {
@@ -123,33 +134,48 @@ public record RestorePoint(
   }
 
   private boolean ranOnly(Contents other) {
-    return builds.stream().allMatch(build -> build.equals(other.build()));
+    return traces.stream()
+        .flatMapToLong(trace -> trace.build().stream())
+        .allMatch(build -> Long.toHexString(build).equals(other.build()));
   }
 
   /** The archive's heads, from one backup up to a cut. */
   private static final class Survey {
+    private static final int LEAST_SETTLED = 20_000;
+
     private final String backup;
     private final Contents base;
     private final long start;
     private final Chains chains;
-    private final Map<String, Long> builds = new HashMap<>();
+    private final boolean anyOrder;
+    private int settlesAt = LEAST_SETTLED;
 
-    Survey(BackupBucket bucket, String backup, Contents base, long upTo, Consumer<String> warn)
+    Survey(
+        BackupBucket bucket,
+        String backup,
+        Contents base,
+        long upTo,
+        boolean anyOrder,
+        Consumer<String> warn)
         throws IOException {
       this.backup = backup;
       this.base = base;
-      start = Chains.cutOf(base.cuts()).orElseThrow();
+      this.anyOrder = anyOrder;
       chains = new Chains(base.cuts());
-      bucket
-          .archive()
-          .forEachBetween(
-              start,
-              upTo,
-              (name, shipment) -> {
-                chains.add(name, shipment);
-                builds.put(name, shipment.build());
-              },
-              warn);
+      start = chains.start();
+      bucket.archive().survey(chains, upTo, () -> settleSome(upTo), warn);
+    }
+
+    /** A shard that lags leaves many steps unsettled, so the next try waits for as many more. */
+    private void settleSome(long upTo) {
+      if (chains.size() >= settlesAt) {
+        chains.settle(offeredUpTo(Math.min(upTo, chains.latest())));
+        settlesAt = LEAST_SETTLED + 2 * chains.size();
+      }
+    }
+
+    private long offeredUpTo(long cut) {
+      return anyOrder ? cut : chains.inOrderUpTo(cut);
     }
 
     String end() {
@@ -158,31 +184,25 @@ public record RestorePoint(
           .formatted(end.shard(), Instant.ofEpochMilli(end.cut()));
     }
 
-    long inOrderUpTo(long cut, Consumer<String> warn) {
-      long ordered = chains.inOrderUpTo(cut);
+    RestorePoint pointAt(long cut, Consumer<String> warn) {
+      long ordered = offeredUpTo(cut);
       if (ordered < cut) {
         warn.accept(
             ("the restore stops at %s. A wrong clock or a suspended machine may have put a client's"
                     + " writes out of order in each later second up to %s. --any-order accepts that.")
                 .formatted(Instant.ofEpochMilli(ordered), Instant.ofEpochMilli(cut)));
       }
-      return ordered;
-    }
-
-    RestorePoint pointAt(long cut) {
-      if (cut == start) {
+      if (ordered == start) {
         return of(backup, base);
       }
-      List<ReplayPlan> replayPlans = chains.replayPlansTo(cut);
-      Set<String> running =
-          replayPlans.stream()
-              .filter(replayPlan -> !replayPlan.steps().isEmpty())
-              .map(
-                  replayPlan ->
-                      builds.getOrDefault(replayPlan.steps().getLast().objects().getFirst(), 0L))
-              .map(Long::toHexString)
-              .collect(Collectors.toSet());
-      return new RestorePoint(backup, base, cut, replayPlans, running);
+      chains.settle(ordered);
+      return new RestorePoint(
+          backup,
+          base,
+          ordered,
+          chains.replayPlansTo(ordered),
+          chains.traces(),
+          chains.lastObject());
     }
   }
 }

@@ -12,6 +12,7 @@ import dev.skald.model.wire.Format;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
@@ -84,7 +85,14 @@ public final class SimArchive implements ReplayPlan.Source {
   @Override
   public List<byte[]> batchesOf(ReplayPlan.Step step) throws IOException {
     byte[] object = objects.getOrDefault(step.objects().getLast(), new byte[0]);
-    return Shipment.batchesIn(new ByteArrayInputStream(object), step.link());
+    InputStream in = new ByteArrayInputStream(object);
+    for (Segment.Link link : Shipment.read(in).links()) {
+      List<byte[]> batches = Shipment.readBatches(in, link);
+      if (link.equals(step.link())) {
+        return batches;
+      }
+    }
+    throw new IOException("An object of the archive lacks its segment");
   }
 
   /** One process's. */
