@@ -260,6 +260,23 @@ class BackupMomentTest {
   }
 
   @Test
+  void backupsThatComeBetweenLeaveASlowOneItsCut() {
+    Stage.play(
+        2,
+        stage ->
+            assertKeepsOrder(
+                stage,
+                new Snapshot.Taker(stage.cluster) {
+                  @Override
+                  protected void beforeCopying(List<ShardCut> cuts) {
+                    for (int others = 0; others < 4; others++) {
+                      assertThat(stage.backUp().disagreement()).isEmpty();
+                    }
+                  }
+                }));
+  }
+
+  @Test
   void noMomentOfASplitOrOfALeadersDeathSpoilsTheCut() {
     for (int offset = -12; offset <= 12; offset += 2) {
       int millis = offset;

@@ -76,7 +76,7 @@ final class Shard implements Replica.Owner {
   private final LeaderFrames leaderFrames;
   private final ExpiryClock expiry;
   private final MissedDeletions deletions;
-  private final RetainedCut retainedCut;
+  private final RetainedCuts retainedCuts;
   private final HungCode hungCode = new HungCode();
   private final AnswersAwaited awaited = new AnswersAwaited();
   private final Consumer<AnswersOwed> onOwed;
@@ -132,7 +132,7 @@ final class Shard implements Replica.Owner {
     }
     unreadableWork = new UnreadableWork(spec.id(), loop, env.observer());
     deletions = new MissedDeletions(loop, store, env.settings().eraseWithin());
-    retainedCut = new RetainedCut(env.node(), loop, store, env.settings().eraseWithin());
+    retainedCuts = new RetainedCuts(env.node(), loop, store, env.settings().eraseWithin());
     clock = new ShardClock(loop, spec, env.node());
     expiry = new ExpiryClock(env, loop, log, store);
     state = new CommittedState(store, this::checkpointBytes);
@@ -181,8 +181,8 @@ final class Shard implements Replica.Owner {
     return replica;
   }
 
-  RetainedCut retainedCut() {
-    return retainedCut;
+  RetainedCuts retainedCuts() {
+    return retainedCuts;
   }
 
   Reconfiguration reconfiguration() {
@@ -345,7 +345,7 @@ final class Shard implements Replica.Owner {
           SplitEntry.isIn(payload) ? divide(position, SplitEntry.read(payload)) : payload);
     }
     byte[] batch = Segmenter.batchIn(payload);
-    retainedCut.applied(batch, state, checkpoints);
+    retainedCuts.applied(batch, state, checkpoints);
     checkpoints.applied();
     advanced |= batch.length > 0 && position.index() > lastIndexAtOpen;
     env.archive().watcher().applied(spec.id(), payload, state);
@@ -605,7 +605,7 @@ final class Shard implements Replica.Owner {
     log.setStoreStuck(held || store.trouble() != null || replica.storeLost());
     expiry.tick(spec, clock, state, replica, this);
     deletions.tick(state, replica);
-    retainedCut.tick();
+    retainedCuts.tick();
     reportToArchive();
     reconfiguration.tick();
     if (replica.fetching()) {
@@ -727,7 +727,7 @@ final class Shard implements Replica.Owner {
   void close() {
     closed = true;
     checkpoints.close();
-    retainedCut.discard();
+    retainedCuts.discard();
     env.archive().forget(spec.id());
     stopLeading(Replica.NOBODY);
     replica.close();

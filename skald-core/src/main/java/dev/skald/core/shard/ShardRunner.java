@@ -1,5 +1,7 @@
 package dev.skald.core.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skald.core.call.AnswersOwed;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
@@ -284,9 +286,11 @@ public final class ShardRunner {
   public boolean withCut(int shard, long number, Consumer<RetainedCut> action) {
     ShardSupervisor supervisor = replicas.get(shard);
     boolean kept =
-        supervisor != null && supervisor.test(replica -> replica.retainedCut().has(number));
+        supervisor != null
+            && supervisor.test(replica -> replica.retainedCuts().find(number) != null);
     if (supervisor != null && kept) {
-      supervisor.with(replica -> action.accept(replica.retainedCut()));
+      supervisor.with(
+          replica -> action.accept(requireNonNull(replica.retainedCuts().find(number))));
     }
     return kept;
   }
