@@ -74,6 +74,8 @@ final class Node {
   /** How long it has to write the 503s of the requests that outlast the drain. */
   private static final Duration LAST_ANSWERS = Duration.ofMillis(500);
 
+  private static final Duration LAST_SECOND = Duration.ofSeconds(3);
+
   final NodeConfig config;
   final App app;
   final Guard guard;
@@ -434,6 +436,9 @@ final class Node {
       server.giveUp();
       await(LAST_ANSWERS, server::drained);
     }
+    // All nodes may be stopping, and the last second's cut needs this one's vote or its shipper.
+    long drainedAt = System.currentTimeMillis();
+    await(LAST_SECOND, () -> backups.hasArchived(drainedAt));
     LOG.info("{} is stopping", config.name());
   }
 

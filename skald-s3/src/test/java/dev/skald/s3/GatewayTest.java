@@ -17,6 +17,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,9 +28,12 @@ class GatewayTest {
   enum Habit {
     SENDS_CHUNKS,
     IGNORES_RANGE,
-    WIDENS_RANGE
+    WIDENS_RANGE,
+    HONOURS_RANGE,
+    THROTTLES
   }
 
+  private final AtomicInteger requests = new AtomicInteger();
   private volatile byte[] stored;
 
   @ParameterizedTest
@@ -47,6 +51,9 @@ class GatewayTest {
         new S3Provider().open(new BucketAccess(address, "test", "test", "", "0".repeat(64)))) {
       store.put("file", "file", out -> out.write(bytes));
       try (InputStream in = store.get("file", "file")) {
+        assertThat(in.readAllBytes()).isEqualTo(bytes);
+      }
+      try (InputStream in = store.getStart("file", "file")) {
         assertThat(in.readAllBytes()).isEqualTo(bytes);
       }
       assertThatNoException().isThrownBy(() -> store.delete("missing"));
@@ -100,7 +107,12 @@ class GatewayTest {
 
   private void answer(HttpExchange exchange, Habit habit) throws IOException {
     try (exchange) {
-      if (exchange.getRequestMethod().equals("PUT")) {
+      if (habit == Habit.THROTTLES
+          && exchange.getRequestMethod().equals("GET")
+          && requests.incrementAndGet() <= 5) {
+        exchange.sendResponseHeaders(503, 0);
+        exchange.getResponseBody().write("<Error><Code>SlowDown</Code></Error>".getBytes(UTF_8));
+      } else if (exchange.getRequestMethod().equals("PUT")) {
         stored = exchange.getRequestBody().readAllBytes();
         exchange.sendResponseHeaders(200, -1);
       } else if (exchange.getRequestMethod().equals("DELETE")) {
@@ -123,6 +135,15 @@ class GatewayTest {
       } else if (habit == Habit.IGNORES_RANGE) {
         exchange.sendResponseHeaders(200, stored.length);
         exchange.getResponseBody().write(stored);
+      } else if (habit == Habit.HONOURS_RANGE) {
+        String[] ends = exchange.getRequestHeaders().getFirst("Range").split("[=-]", -1);
+        int from = Integer.parseInt(ends[1]);
+        int to = ends[2].isEmpty() ? stored.length - 1 : Integer.parseInt(ends[2]);
+        exchange
+            .getResponseHeaders()
+            .set("Content-Range", "bytes " + from + "-" + to + "/" + stored.length);
+        exchange.sendResponseHeaders(206, to + 1L - from);
+        exchange.getResponseBody().write(stored, from, to + 1 - from);
       } else {
         exchange
             .getResponseHeaders()

@@ -132,6 +132,16 @@ class ObjectStorageTest {
         String kept = "archive/%015d".formatted(before.toEpochMilli() + 1000);
         assertThat(store.list("archive/")).allMatch(path -> path.compareTo(kept) > 0);
       }
+
+      cluster.call("stock/pen/restock", "{'quantity':3}");
+      Instant written = Instant.now();
+      ProcessHandle node = cluster.process("n1");
+      node.destroy();
+      node.onExit().get();
+      Instant next = written.plusSeconds(1).truncatedTo(ChronoUnit.SECONDS);
+      assertThat(succeed(restore("any", temp.resolve("last"), "--at=" + next)))
+          .as("a clean stop ships its last second")
+          .contains("up to " + next);
     }
   }
 

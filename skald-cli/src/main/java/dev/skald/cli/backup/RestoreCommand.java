@@ -253,6 +253,10 @@ public final class RestoreCommand extends FolderCommand {
       say(
           "It takes no backups by itself until its nodes have a [backup] with a prefix of its own.");
     }
+    if (cluster.nodes().size() > 1 && !options.namesZones()) {
+      say(
+          "It has no zones and no home. If the old cluster had them, restore again with --zones and --home.");
+    }
     say("It makes no outside call yet. What comes next depends on why you restored it.");
     say(
         "TO READ EARLIER DATA beside a cluster that still runs: leave that one up, and never release this one's calls, which would repeat its payments. Afterwards, stop this one and delete its data.");

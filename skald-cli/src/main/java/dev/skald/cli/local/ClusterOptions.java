@@ -157,6 +157,10 @@ public final class ClusterOptions {
     return file;
   }
 
+  public boolean namesZones() {
+    return zones != null;
+  }
+
   public boolean namesCode() {
     return application.classpath != null;
   }

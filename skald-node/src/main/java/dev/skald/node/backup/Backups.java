@@ -2,6 +2,7 @@ package dev.skald.node.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.skald.core.backup.Cuts;
 import dev.skald.core.backup.Restorable;
 import dev.skald.core.host.Host;
 import dev.skald.model.json.BadJsonException;
@@ -68,6 +69,11 @@ public final class Backups implements AutoCloseable {
   /** See {@link Restorable#time}. It is empty unless the archive is on. */
   public OptionalLong restorable() {
     return watch == null ? OptionalLong.empty() : OptionalLong.of(watch.restorable());
+  }
+
+  /** Whether this node's replicas know that the archive has a second which is later than that. */
+  public boolean hasArchived(long time) {
+    return host.archive().reaches().stream().allMatch(shard -> Cuts.secondOf(shard.cut()) > time);
   }
 
   private long ofSchedule(ToLongFunction<Schedule> figure) {

@@ -1,0 +1,192 @@
+package dev.skald.node.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skald.core.archive.ReplayPlan;
+import dev.skald.core.archive.Shipment;
+import dev.skald.core.backup.Mark;
+import dev.skald.core.backup.Segment;
+import dev.skald.core.backup.ShardCut;
+import dev.skald.model.json.Json;
+import dev.skald.node.backup.BackupStore.Contents;
+import dev.skald.node.backup.BackupStore.Origin;
+import dev.skald.node.backup.BackupStore.Shard;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a restore lists, holds and downloads of an archive of two shards, 0 and 100. */
+class ArchiveReadingTest {
+  private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  private final AtomicInteger listed = new AtomicInteger();
+  private final AtomicInteger downloaded = new AtomicInteger();
+  private final List<String> warnings = new ArrayList<>();
+  private final BackupBucket bucket = new BackupBucket(new Counting(), "s3://backups");
+  private final List<ShardCut> base =
+      List.of(
+          new ShardCut(1, 0, 100, 0, 1000, List.of(), markAt(1)),
+          new ShardCut(1, 100, 200, 0, 1000, List.of(), markAt(1)));
+
+  @TempDir private Path folder;
+  private String backup;
+
+  @BeforeEach
+  void backUp() throws IOException {
+    Origin origin = new Origin("c", 3, 1, Map.of(), Map.of(), null, List.of(), Map.of());
+    List<Shard> shards = base.stream().map(cut -> new Shard(cut, List.of())).toList();
+    backup = bucket.write(Instant.EPOCH, new Contents(6, origin, shards));
+  }
+
+  private static Mark markAt(int second) {
+    return new Mark(0, second, 1000L * second, 1000L * second);
+  }
+
+  private static Segment segment(int shard, int second, int upper, boolean inDoubt) {
+    Segment.Link link = new Segment.Link(shard, markAt(second - 1), markAt(second), upper, inDoubt);
+    return new Segment(link, List.of(new byte[] {(byte) shard, (byte) second}));
+  }
+
+  private void ship(int source, List<Segment> segments) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Shipment.write(6, 0, segments, bytes);
+    objects.put(
+        "archive/" + Shipment.nameOf(segments, Shipment.saltOf(source, 0)), bytes.toByteArray());
+  }
+
+  private void shipEach(int source, int shard, int first, int last) throws IOException {
+    for (int second = first; second <= last; second++) {
+      ship(source, List.of(segment(shard, second, 0, false)));
+    }
+  }
+
+  private RestorePoint at(int second, boolean anyOrder) throws IOException {
+    return RestorePoint.at(
+        bucket, List.of(backup), Instant.ofEpochSecond(second), anyOrder, warnings::add);
+  }
+
+  /** The batches of the shard at that place, by way of its node's file. */
+  private List<byte[]> replayed(RestorePoint point, int place) throws IOException {
+    Replay replay = Json.read(Json.write(point.replayOf(i -> i == place)), Replay.class);
+    List<byte[]> batches = new ArrayList<>();
+    try (Spool spool = Spool.download(bucket.archive(), base, replay, folder)) {
+      for (ReplayPlan.Step step : spool.withSteps(replay.shards().get(place)).steps()) {
+        batches.addAll(spool.batchesOf(step));
+      }
+    }
+    assertThat(folder).isEmptyDirectory();
+    return batches;
+  }
+
+  @Test
+  void anEarlySecondListsLittleBeyondItself() throws IOException {
+    shipEach(1, 0, 2, 1000);
+    shipEach(2, 100, 2, 1000);
+
+    assertThat(at(5, false).time()).isEqualTo(5000);
+    assertThat(listed).hasValueLessThan(12);
+  }
+
+  @Test
+  void aBacklogIsFoundFarAheadAndDownloadedOnce() throws IOException {
+    shipEach(1, 0, 2, 1000);
+    ship(2, IntStream.rangeClosed(2, 100).mapToObj(s -> segment(100, s, 0, false)).toList());
+
+    assertThat(replayed(at(50, false), 1)).hasSize(49).endsWith(new byte[] {100, 50});
+    assertThat(downloaded).hasValue(1);
+    assertThat(listed).hasValueLessThan(250);
+  }
+
+  @Test
+  void aLongArchiveHasASmallPlanThatLeadsThroughASplit() throws IOException {
+    shipEach(1, 0, 2, 15_000);
+    shipEach(2, 100, 2, 9);
+    ship(3, List.of(segment(100, 10, 150, false)));
+    shipEach(4, 100, 11, 15_000);
+    shipEach(5, 150, 10, 15_000);
+
+    RestorePoint point = RestorePoint.latest(bucket, backup, false, warnings::add);
+
+    assertThat(point.time()).isEqualTo(15_000_000);
+    assertThat(Json.write(point.replayOf(all -> true))).hasSizeLessThan(1000);
+    assertThat(replayed(point, 2))
+        .hasSize(14_999)
+        .containsSequence(new byte[] {100, 9}, new byte[] {(byte) 150, 10});
+    assertThat(downloaded).hasValue(15_000);
+  }
+
+  @Test
+  void secondsInDoubtGiveWayToTheLastThatNoShardDoubts() throws IOException {
+    for (int second = 2; second <= 8; second++) {
+      ship(1, List.of(segment(0, second, 0, second == 5), segment(100, second, 0, second == 6)));
+    }
+
+    assertThat(at(7, false).time()).isEqualTo(7000);
+    assertThat(at(6, true).time()).isEqualTo(6000);
+    assertThat(warnings).isEmpty();
+    assertThat(at(6, false).time()).isEqualTo(4000);
+    assertThat(warnings).singleElement().asString().contains("00:00:04Z", "--any-order");
+  }
+
+  @Test
+  void anObjectThatGoesAfterThePlanFailsTheRestore() throws IOException {
+    shipEach(1, 0, 2, 9);
+    shipEach(2, 100, 2, 9);
+    RestorePoint point = at(9, false);
+    objects.remove(objects.ceilingKey("archive/" + Shipment.namesFrom(5000)));
+
+    assertThatThrownBy(() -> replayed(point, 0)).hasMessageContaining("has changed");
+  }
+
+  private final class Counting implements ObjectStore {
+    @Override
+    public List<String> list(String start) {
+      return objects.keySet().stream().filter(path -> path.startsWith(start)).toList();
+    }
+
+    @Override
+    public void list(String start, String from, Visitor visitor) throws IOException {
+      ObjectStore.super.list(
+          start, from, path -> listed.incrementAndGet() > 0 && visitor.goesOnAfter(path));
+    }
+
+    @Override
+    public InputStream get(String path, String label) {
+      downloaded.addAndGet(path.startsWith("archive/") ? 1 : 0);
+      return getStart(path, label);
+    }
+
+    @Override
+    public InputStream getStart(String path, String label) {
+      return new ByteArrayInputStream(objects.get(path));
+    }
+
+    @Override
+    public void put(String path, String label, Content content) throws IOException {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      content.writeTo(bytes);
+      objects.put(path, bytes.toByteArray());
+    }
+
+    @Override
+    public void delete(String path) {
+      objects.remove(path);
+    }
+
+    @Override
+    public void close() {}
+  }
+}
