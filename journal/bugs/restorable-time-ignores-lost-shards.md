@@ -12,4 +12,4 @@ A series for each shard would have needed no request. But Prometheus forgets a d
 
 **Cost.** One small request a second from each node, and a figure that lags up to 2 s more. During the roll from 0.6.0, new nodes may give 0.
 
-**Tests.** `ArchiveTest#aShardThatHasLostEveryReplicaHoldsTheClaimBack`, and `deploy/monitoring/alerts-test.yml`. The seeds' drill uses the same class.
+**Tests.** `ArchiveTest#aShardThatHasLostEveryReplicaHoldsTheClaimBack`, `deploy/monitoring/alerts-test.yml`, and `checks/finds/restorable-time-ignores-lost-shards`. The seeds' drill uses the same class.
