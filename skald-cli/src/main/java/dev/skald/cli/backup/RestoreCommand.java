@@ -170,7 +170,7 @@ public final class RestoreCommand extends FolderCommand {
   private Restored fromBucket(BucketAccess from) throws IOException, InterruptedException {
     try (BackupBucket bucket = BackupBucket.forReading(from)) {
       RestorePoint point = choosePoint(bucket);
-      BackupStore.Contents backup = withItsCode(point, bucket);
+      BackupStore.Contents backup = withItsSettings(point, withItsCode(point, bucket), bucket);
       Replay replay = point.replayOf(all -> true);
       if (!nodesDownload()) {
         return new Restored(point.describe(), restoreHere(backup, replay, bucket));
@@ -219,6 +219,17 @@ public final class RestoreCommand extends FolderCommand {
               .formatted(point.backup(), Instant.ofEpochMilli(point.time())));
     }
     return found.orElse(point.base());
+  }
+
+  private BackupStore.Contents withItsSettings(
+      RestorePoint point, BackupStore.Contents backup, BackupBucket bucket) throws IOException {
+    Optional<BackupStore.Contents> found = point.withItsSettings(backup, bucket);
+    if (found.isEmpty()) {
+      changes.add("some nodes had other settings than the backup's");
+      warn(
+          "no backup has the settings that every node had at that second. Check each node.toml, or give --app and --set.");
+    }
+    return found.orElse(backup);
   }
 
   private boolean nodesDownload() {

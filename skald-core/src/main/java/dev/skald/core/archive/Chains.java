@@ -28,15 +28,15 @@ public final class Chains {
   private record Walk(
       int shard, int end, int base, Mark mark, Trace settled, List<ReplayPlan.Step> steps) {}
 
-  /** What is remembered of settled steps: their objects' sources, and the last one's build. */
-  public record Trace(BitSet sources, OptionalLong build) {
+  /** What is remembered of settled steps: their objects' sources, and the last one's program. */
+  public record Trace(BitSet sources, Optional<Shipment.Program> program) {
     private Trace with(List<ReplayPlan.Step> later) {
       if (later.isEmpty()) {
         return this;
       }
       BitSet all = (BitSet) sources.clone();
       later.forEach(step -> step.objects().forEach(name -> all.set(Shipment.sourceOf(name))));
-      return new Trace(all, OptionalLong.of(later.getLast().build()));
+      return new Trace(all, Optional.of(later.getLast().program()));
     }
   }
 
@@ -56,7 +56,7 @@ public final class Chains {
   public Chains(List<ShardCut> base) {
     this.base = base;
     start = cutOf(base).orElseThrow();
-    Trace none = new Trace(new BitSet(), OptionalLong.empty());
+    Trace none = new Trace(new BitSet(), Optional.empty());
     for (int i = 0; i < base.size(); i++) {
       ShardCut shard = base.get(i);
       settled.add(
@@ -72,10 +72,10 @@ public final class Chains {
   }
 
   public void add(String object, Shipment shipment) {
-    shipment.links().forEach(link -> add(object, shipment.build(), link));
+    shipment.links().forEach(link -> add(object, shipment.program(), link));
   }
 
-  public void add(String object, long build, Segment.Link link) {
+  public void add(String object, Shipment.Program program, Segment.Link link) {
     furthest = Math.max(furthest, link.to().cut());
     lastObject = object.compareTo(lastObject) > 0 ? object : lastObject;
     Start from = new Start(link.shard(), link.from());
@@ -83,7 +83,7 @@ public final class Chains {
     // Two ways on from one state mean that disks were put back. The first way is the one that the
     // other shards' segments of that time agree with.
     if (known == null || link.to().time() < known.link().to().time()) {
-      known = new ReplayPlan.Step(link, build, new ArrayList<>(1));
+      known = new ReplayPlan.Step(link, program, new ArrayList<>(1));
       steps.put(from, known);
     }
     if (known.link().equals(link)) {

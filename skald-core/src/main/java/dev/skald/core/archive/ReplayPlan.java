@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 public record ReplayPlan(ShardCut cut, int base, List<Step> steps) {
   private static final int CHECKPOINT_BYTES = 32 << 20;
 
-  /** A segment, the code that its first shipper ran, and the objects that have it. */
-  public record Step(Segment.Link link, long build, List<String> objects) {}
+  /** A segment, what its first shipper ran, and the objects that have it. */
+  public record Step(Segment.Link link, Shipment.Program program, List<String> objects) {}
 
   /** Gives the batches of each step. It is asked in their order. */
   public interface Source {

@@ -1,6 +1,8 @@
 package dev.skald.core.archive;
 
 import dev.skald.core.backup.Segment;
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
@@ -21,10 +23,15 @@ import java.util.regex.Pattern;
  * The head of one object of the archive, which has the segments that one node had ready. It comes
  * first, so that a restore can be planned from a few kilobytes of each object. The batches follow,
  * each after its length.
- *
- * @param build the hash of the code that the node ran
  */
-public record Shipment(int format, long build, List<Segment.Link> links) {
+public record Shipment(int format, Program program, List<Segment.Link> links) {
+  /**
+   * Hashes of what the node ran.
+   *
+   * @param settings those that a restored cluster inherits, or 0 in format 6
+   */
+  public record Program(long build, long settings) {}
+
   private static final Pattern NAME =
       Pattern.compile("([0-9]{15})-([0-9]{15})-([0-9a-f]{4})[0-9a-f]{12}");
 
@@ -70,9 +77,10 @@ public record Shipment(int format, long build, List<Segment.Link> links) {
         && Long.parseLong(parts.group(2)) < to;
   }
 
-  public static void write(int format, long build, List<Segment> segments, OutputStream to)
+  public static void write(int format, Program program, List<Segment> segments, OutputStream to)
       throws IOException {
-    Output head = new Output(256).u8(format).i64(build).varint(segments.size());
+    Output head = new Output(256).u8(format).i64(program.build);
+    head.fields(Fields.NONE.with(Field.SHIPPED_SETTINGS, program.settings)).varint(segments.size());
     segments.forEach(segment -> segment.link().writeTo(head));
     DataOutputStream out = new DataOutputStream(to);
     writePiece(head.toBytes(), out);
@@ -97,7 +105,8 @@ public record Shipment(int format, long build, List<Segment.Link> links) {
         throw new IOException(
             "The archive has format " + format + ", which this release can't read");
       }
-      return new Shipment(format, head.i64(), head.list(Segment.Link::read));
+      Program program = new Program(head.i64(), head.fields().number(Field.SHIPPED_SETTINGS));
+      return new Shipment(format, program, head.list(Segment.Link::read));
     } catch (MalformedException notOurs) {
       throw new IOException("An object of the archive can't be read", notOurs);
     }

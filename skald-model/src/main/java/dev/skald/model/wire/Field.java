@@ -73,6 +73,9 @@ public enum Field {
   /** On a backup's request to arm a shard: when to cut, by its leader's monotonic clock. */
   CUT_WINDOW(104),
 
+  /** On an object of the archive: a hash of the settings that its node ran with. */
+  SHIPPED_SETTINGS(105),
+
   /** On no encoding. Tests of {@link Fields} use it. */
   SECOND_PROBE(127);
 

@@ -32,7 +32,7 @@ public final class Archive {
     this.objects = objects;
   }
 
-  void add(int format, long build, List<Segment> segments) throws IOException {
+  void add(int format, Shipment.Program program, List<Segment> segments) throws IOException {
     long salt = Shipment.saltOf(SOURCE, ThreadLocalRandom.current().nextLong());
     String path = FOLDER + Shipment.nameOf(segments, salt);
     objects.put(
@@ -40,7 +40,7 @@ public final class Archive {
         path,
         out -> {
           OutputStream buffered = new BufferedOutputStream(out, BUFFER_BYTES);
-          Shipment.write(format, build, segments, buffered);
+          Shipment.write(format, program, segments, buffered);
           buffered.flush();
         });
   }

@@ -155,6 +155,17 @@ public abstract class BackupStore implements AutoCloseable {
       return copies > Topology.FEWEST_COPIES ? with(own, app, sealed) : this;
     }
 
+    /** A hash of what a node's configuration gives a restored cluster. It is never 0. */
+    static long hashOf(Map<String, String> settings, Map<String, String> app) {
+      Map<String, String> own = new TreeMap<>(settings);
+      own.remove(REPLICAS);
+      return Json.fingerprint(Json.write(List.of(own, new TreeMap<>(app)))) >>> 2 | 1;
+    }
+
+    long hashOfSettings() {
+      return hashOf(settings, app);
+    }
+
     public Origin with(Map<String, String> own, Map<String, String> plain, @Nullable Sealed rest) {
       return new Origin(cluster, nodes, shards, own, plain, mainClass, classpath, code, rest);
     }

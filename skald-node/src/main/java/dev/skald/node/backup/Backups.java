@@ -49,7 +49,8 @@ public final class Backups implements AutoCloseable {
     this.host = host;
     this.peers = peers;
     BackupSettings settings = config.backup();
-    schedule = settings == null ? null : new Schedule(settings, Attempts.millis());
+    long inherited = BackupStore.Origin.hashOf(config.inheritable(), config.app());
+    schedule = settings == null ? null : new Schedule(settings, inherited, Attempts.millis());
     metrics.gauge("skald.backup.every.seconds", () -> ofSchedule(own -> own.every().toSeconds()));
     metrics.gauge("skald.backup.last.seconds", () -> ofSchedule(Schedule::lastSeconds));
     metrics.counter("skald.backup.failures", () -> ofSchedule(Schedule::failures));
@@ -58,7 +59,7 @@ public final class Backups implements AutoCloseable {
     shipper =
         archived == null
             ? null
-            : new Shipper(host, archived.destination(), () -> claim(archived.order()));
+            : new Shipper(host, archived.destination(), inherited, () -> claim(archived.order()));
     watch = archived == null ? null : new ArchiveWatch(host, peers, archived);
     metrics.gauge("skald.archive.on", () -> archives ? 1 : 0);
     metrics.gauge("skald.archive.restorable.seconds", () -> restorable().orElse(0) / 1000);
@@ -119,7 +120,7 @@ public final class Backups implements AutoCloseable {
         long millis = Attempts.millis();
         if (own.isDue(now, millis)
             || own.lacksBase()
-            || (own.lacksCode() && !peers.isUpgrading(peers.builds(), Set.of()))) {
+            || (own.lacksProgram() && !peers.isUpgrading(peers.builds(), Set.of()))) {
           report = take(order, bucket, note);
           report.ifPresent(taken -> own.took(millis));
         }

@@ -2,8 +2,10 @@ package dev.skald.node.backup;
 
 import dev.skald.core.archive.Chains;
 import dev.skald.core.archive.ReplayPlan;
+import dev.skald.core.archive.Shipment;
 import dev.skald.core.backup.Cuts;
 import dev.skald.node.backup.BackupStore.Contents;
+import dev.skald.node.backup.BackupStore.Origin;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.time.Instant;
@@ -16,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,9 +137,35 @@ public record RestorePoint(
   }
 
   private boolean ranOnly(Contents other) {
-    return traces.stream()
-        .flatMapToLong(trace -> trace.build().stream())
-        .allMatch(build -> Long.toHexString(build).equals(other.build()));
+    return programs().allMatch(ran -> Long.toHexString(ran.build()).equals(other.build()));
+  }
+
+  /**
+   * That backup, with the settings that every leader had at this moment. Empty if they differed, or
+   * if no backup has them.
+   */
+  public Optional<Contents> withItsSettings(Contents chosen, BackupStore store) throws IOException {
+    if (hadOnly(chosen.origin())) {
+      return Optional.of(chosen);
+    }
+    for (String name : store.names().reversed()) {
+      Optional<Origin> other = store.readIfIntact(name).map(Contents::origin).filter(this::hadOnly);
+      if (other.isPresent()) {
+        Origin then = other.get();
+        return Optional.of(
+            chosen.with(chosen.origin().with(then.settings(), then.app(), then.sealed())));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean hadOnly(Origin origin) {
+    long hash = origin.hashOfSettings();
+    return programs().allMatch(ran -> ran.settings() == 0 || ran.settings() == hash);
+  }
+
+  private Stream<Shipment.Program> programs() {
+    return traces.stream().flatMap(trace -> trace.program().stream());
   }
 
   /** The archive's heads, from one backup up to a cut. */

@@ -21,11 +21,16 @@ final class Schedule {
   private static final long BASE_MILLIS = 10_000;
 
   private final BackupSettings settings;
+
+  /** The hash of this node's settings that a backup holds. */
+  private final long inherited;
+
   private long last;
 
-  // The last backup's cut and build, and the cut that a shard needs one after.
+  // The last backup's cut, build and settings, and the cut that a shard needs one after.
   private long base;
   private @Nullable String baseBuild;
+  private long baseSettings;
   private long neededAfter = -1;
 
   // By the monotonic clock: when a backup may be due, when a base may, and when a failure rests.
@@ -38,7 +43,8 @@ final class Schedule {
   /** By {@link System#nanoTime}, when the backup under way began or was last found overdue. */
   private OptionalLong runningSince = OptionalLong.empty();
 
-  Schedule(BackupSettings settings, long millis) {
+  Schedule(BackupSettings settings, long inherited, long millis) {
+    this.inherited = inherited;
     dueAt = baseAt = retryAt = millis;
     this.settings = settings;
   }
@@ -70,7 +76,7 @@ final class Schedule {
   /** Whether to ask the bucket for its last backup, and perhaps take one. */
   synchronized boolean shouldLook(long millis) {
     return millis >= retryAt
-        && (millis >= dueAt || ((lacksBase() || lacksCode()) && millis >= baseAt));
+        && (millis >= dueAt || ((lacksBase() || lacksProgram()) && millis >= baseAt));
   }
 
   /**
@@ -92,6 +98,7 @@ final class Schedule {
   synchronized void sawLast(Optional<Contents> backup) {
     last = backup.map(Contents::moment).orElse(0L);
     base = backup.map(list -> Chains.cutOf(list.cuts()).orElse(0)).orElse(0L);
+    baseSettings = backup.map(list -> list.origin().hashOfSettings()).orElse(0L);
     baseBuild = backup.map(Contents::build).orElse(null);
   }
 
@@ -105,9 +112,13 @@ final class Schedule {
     return neededAfter >= base;
   }
 
-  /** Whether the archive holds the work of a build that the last backup does not have. */
-  synchronized boolean lacksCode() {
-    return settings.continuous() && base > 0 && !ownBuild().equals(baseBuild);
+  /**
+   * Whether the archive holds the work of a build or settings that the last backup does not have.
+   */
+  synchronized boolean lacksProgram() {
+    return settings.continuous()
+        && base > 0
+        && (!ownBuild().equals(baseBuild) || inherited != baseSettings);
   }
 
   static String ownBuild() {

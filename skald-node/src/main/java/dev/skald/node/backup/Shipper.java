@@ -1,9 +1,11 @@
 package dev.skald.node.backup;
 
+import dev.skald.core.archive.Shipment;
 import dev.skald.core.backup.ArchiveQueue;
 import dev.skald.core.backup.Segment;
 import dev.skald.core.host.Host;
 import dev.skald.core.memory.Use;
+import dev.skald.model.wire.Format;
 import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.util.List;
@@ -32,12 +34,14 @@ final class Shipper implements AutoCloseable {
   final AtomicLong failures = new AtomicLong();
   private final Host host;
   private final ArchiveQueue queue;
+  private final long settings;
   private final Connector connector;
   private final Semaphore ready = new Semaphore(0);
   private final Thread thread;
   private boolean failing;
 
-  Shipper(Host host, long destination, Connector connector) {
+  Shipper(Host host, long destination, long settings, Connector connector) {
+    this.settings = settings;
     this.host = host;
     this.connector = connector;
     queue = host.archive();
@@ -86,8 +90,9 @@ final class Shipper implements AutoCloseable {
     if (segments.isEmpty()) {
       return;
     }
-    archive.add(
-        host.clusterMap().agreement().format(), ApplicationCode.hashOfThisProcess(), segments);
+    int format = host.clusterMap().agreement().format();
+    long build = ApplicationCode.hashOfThisProcess();
+    archive.add(format, new Shipment.Program(build, format >= Format.V7 ? settings : 0), segments);
     queue.stored(segments.size());
     bytes.addAndGet(segments.stream().mapToLong(Segment::bytes).sum());
     if (failing) {

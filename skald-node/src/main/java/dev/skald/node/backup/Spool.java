@@ -43,6 +43,9 @@ public final class Spool implements ReplayPlan.Source, AutoCloseable {
   private record Download(
       String name, Map<Segment.Link, Place> segments, @Nullable IOException damage, long intact) {}
 
+  /** Planning has dealt with what the nodes ran. */
+  private static final Shipment.Program ANY = new Shipment.Program(0, 0);
+
   private final Archive archive;
   private final Replay replay;
   private final Chains chains;
@@ -127,7 +130,7 @@ public final class Spool implements ReplayPlan.Source, AutoCloseable {
 
   private void add(Download object) {
     places.putAll(object.segments);
-    object.segments.keySet().forEach(link -> chains.add(object.name, 0, link));
+    object.segments.keySet().forEach(link -> chains.add(object.name, ANY, link));
     if (object.intact < (firstDamaged == null ? Long.MAX_VALUE : firstDamaged.intact)) {
       firstDamaged = object;
     }

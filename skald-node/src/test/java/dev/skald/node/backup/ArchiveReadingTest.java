@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -43,12 +44,17 @@ class ArchiveReadingTest {
 
   @TempDir private Path folder;
   private String backup;
+  private long settings;
 
   @BeforeEach
   void backUp() throws IOException {
-    Origin origin = new Origin("c", 3, 1, Map.of(), Map.of(), null, List.of(), Map.of());
+    backup = backUpWith(Map.of());
+  }
+
+  private String backUpWith(Map<String, String> app) throws IOException {
+    Origin origin = new Origin("c", 3, 1, Map.of(), app, null, List.of(), Map.of());
     List<Shard> shards = base.stream().map(cut -> new Shard(cut, List.of())).toList();
-    backup = bucket.write(Instant.EPOCH, new Contents(6, origin, shards));
+    return bucket.write(Instant.EPOCH, new Contents(6, origin, shards));
   }
 
   private static Mark markAt(int second) {
@@ -62,7 +68,7 @@ class ArchiveReadingTest {
 
   private void ship(int source, List<Segment> segments) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Shipment.write(6, 0, segments, bytes);
+    Shipment.write(7, new Shipment.Program(0, settings), segments, bytes);
     objects.put(
         "archive/" + Shipment.nameOf(segments, Shipment.saltOf(source, 0)), bytes.toByteArray());
   }
@@ -139,6 +145,28 @@ class ArchiveReadingTest {
     assertThat(warnings).isEmpty();
     assertThat(at(6, false).time()).isEqualTo(4000);
     assertThat(warnings).singleElement().asString().contains("00:00:04Z", "--any-order");
+  }
+
+  @Test
+  void aSecondGetsTheSettingsThatItsLeadersHadOrNone() throws IOException {
+    Map<String, String> changed = Map.of("account", "current");
+    settings = Origin.hashOf(Map.of(), Map.of());
+    shipEach(1, 0, 2, 3);
+    shipEach(2, 100, 2, 5);
+    settings = Origin.hashOf(Map.of(), changed);
+    shipEach(3, 0, 4, 9);
+    shipEach(4, 100, 6, 9);
+    assertThat(appAt(9)).isEmpty();
+
+    backUpWith(changed);
+    assertThat(appAt(3)).contains(Map.of());
+    assertThat(appAt(5)).isEmpty();
+    assertThat(appAt(9)).contains(changed);
+  }
+
+  private Optional<Map<String, String>> appAt(int second) throws IOException {
+    RestorePoint point = at(second, false);
+    return point.withItsSettings(point.base(), bucket).map(list -> list.origin().app());
   }
 
   @Test

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class ScheduleTest {
   private static Schedule everyMinuteTo(String url, String endpoint) {
     BucketAddress to = new BucketAddress(url, URI.create(endpoint), "r");
-    return new Schedule(new BackupSettings(to, null, null, Duration.ofMinutes(1), 1, 1, false), 0);
+    return new Schedule(
+        new BackupSettings(to, null, null, Duration.ofMinutes(1), 1, 1, false), 1, 0);
   }
 
   @Test
@@ -45,7 +46,7 @@ class ScheduleTest {
   @Test
   void eachBackupThatIsMissedBehindASlowOneIsAFailure() {
     Schedule schedule =
-        new Schedule(new BackupSettings(null, null, null, Duration.ofNanos(10), 1, 1, false), 0);
+        new Schedule(new BackupSettings(null, null, null, Duration.ofNanos(10), 1, 1, false), 1, 0);
 
     schedule.began(0);
     assertThat(LongStream.range(0, 25).filter(schedule::countIfOverdue)).containsExactly(10L, 20L);

@@ -132,7 +132,7 @@ public final class SimArchive implements ReplayPlan.Source {
       if (up && here) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
-          Shipment.write(Format.newest(), 0, segments, bytes);
+          Shipment.write(Format.newest(), new Shipment.Program(0, 0), segments, bytes);
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
