@@ -15,7 +15,7 @@ A restore links segments to a backup, picks a second that every shard reaches, a
 | Whose objects? | One for each node and second. | One for each shard, which a restore could find by name alone. It takes three to twelve times the puts, which stores charge for. |
 | Where do entries come from? | The leader takes each as it applies it. A new leader, or one whose queue was full, reads its log from a row that says how far the bucket has got. | The log alone, which an erasure empties under the shipper. Or every replica's memory, which outlasts only seconds of an outage. |
 | How are segments joined? | Each names the state before and after it, by era, batch, time and cut. Its bounds depend only on the log, so two leaders' copies are equal. | Raft's indexes, which a split shares between two logs, and `assume-lost` uses again. |
-| Who knows the latest second? | The directory's leader, from every replica's row. [Each node once spoke for its own.](bugs/restorable-time-ignores-lost-shards.md) | A node that reads every object's head, 600 a second. |
+| Who knows the latest second? | The directory's leader, from every replica's row. [Each node once spoke for its own.](bugs/restorable-metric-ignores-lost-trio.md) | A node that reads every object's head, 600 a second. |
 | How is a restore planned? | An object's name has its first and last cut, and its head lists its segments. | An index object, whose writer would be one more thing to lose. |
 
 A segment's first state has the era of the leader that shipped it, so no chain crosses a loss of commits. If all disks are put back, one state has two successors. The earlier is taken, since the other shards' segments of that time agree with it.

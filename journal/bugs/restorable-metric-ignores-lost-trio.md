@@ -1,17 +1,15 @@
-# Once a whole trio is dead, the archive's metric names seconds that can't be restored
+# "Restorable up to" left out the shards that were lost
 
-**Found by** an independent tester (a model), from a lead of the console's trial.
+**Found by** an independent tester, in a browser. When one trio of two was killed, the console's time kept ticking. It passed 11 deposits that no restore could reach.
 
-**Harm.** The lowest `skald_archive_restorable_seconds` follows the present, though a restore can reach only the trio's death. The other shards go on acknowledging writes, and the restore that the runbook advises for a lost trio drops them all. The error grows for as long as the outage lasts.
+**Cause.** Each node spoke for its own shards, and one with none gave the present. The console and the alert each took the least over the nodes that answered, so a shard with no live replica counted for nothing.
 
-**Promise.** `docs/backup.md`: the metric "gives the latest second that can be restored".
+**Fix.** `Restorable` is the one definition. Each node reports its replicas' rows to the directory's leader once a second, and is told the time. That moves only when the reports cover every hash.
+Reports are facts about the past, so a stale one does no harm, and the rule that left out a lagging replica is gone. Every node gives the cluster's figure, or 0 while it knows none. The console and the alert take the greatest.
+Nodes report the time that they know too, so it outlasts the directory's leader.
 
-**Trigger.** All three replicas of a shard are down, and other nodes run.
+A series for each shard would have needed no request. But Prometheus forgets a dead node's series, and the console would have had a second definition.
 
-**Seen** in 2 runs of 2, with six nodes. The metric was 1 s behind the present, and 19 and 20 s ahead of the last second that `restore --at` took. With two of the trio dead, it named a second that could be restored (one run). The check is `checks/finds/restorable-metric-ignores-lost-trio`.
+**Cost.** One small request a second from each node, and a figure that lags up to 2 s more. During the roll from 0.6.0, new nodes may give 0.
 
-**Cause** (read). `Backups.restorable` speaks only for the node's own shards, and gives the present if it has none. No live node speaks for a shard whose replicas are all down.
-
-**Siblings** (read). `SkaldArchiveBehind` and the console's tile take the same minimum over the nodes that answer. `ArchiveQueue.restorable` leaves out a replica that lags, for its leader to speak for.
-
-**Open.**
+**Tests.** `ArchiveTest#aShardThatHasLostEveryReplicaHoldsTheClaimBack`, `deploy/monitoring/alerts-test.yml`, and `checks/finds/restorable-metric-ignores-lost-trio`. The seeds' drill uses the same class.

@@ -1,17 +1,12 @@
-# A restore from the archive brings the latest data with earlier settings
+# A restore brought later data back with earlier settings
 
-**Found by** an independent tester (a model), from an earlier tester's lead.
+**Found by** an independent tester. After `[app]` and `retention` were changed by restarts in turn, the archive's latest second came back with the old values. The cluster paid a closed account, and `--same-course` was accepted.
 
-**Harm.** The restored cluster has the writes that were made under the new `[app]` values, but runs with the old ones, and with the old `retention`. In the check it names an account that had been replaced, and keeps keys for an hour instead of two days. `restore` says nothing of it, and `release-calls --same-course` is accepted. If the value is a service's address, calls in doubt would go to a host that lacks their keys (not run).
+**Cause.** Only a change of code took a backup, and the archive did not say which settings its nodes had.
 
-**Promise.** `docs/backup.md`: a backup "holds the data, settings and code", and any second can be restored. `docs/restore.md`: "Skald refuses your word if the code or a setting has changed."
+**Fix.** Settings now go the way of code. A change takes a backup, each object of the archive has a hash of them, and a restore takes them from a backup that matches every leader's.
+If none does, as in the middle of the change, it warns, and `--same-course` needs `--despite-changes`. Folding them into the build's hash was simpler, but nodes whose settings differ for good would then always have needed `--classpath`.
 
-**Trigger.** The settings are changed with a rolling restart, and the cluster is lost before its next backup, which may be as late as `every`.
+**Cost.** One backup for each change. Objects of 0.6.0 have no such hash, and get their backup's settings as before.
 
-**Seen** in 2 runs of 2, over 30 s after the last restart. With a backup by hand after the change, it passed (one run). The check is `checks/finds/restore-reverts-settings`.
-
-**Cause** (read). The archive's objects carry only the hash of the code (`Shipment.build`). `Schedule.lacksCode` takes a backup when that changes, and `RestorePoint.withItsCode` compares only that. Neither looks at the settings.
-
-**Siblings** (read). `withItsCode` takes the settings of the latest backup with the same code, so a second from just after a deploy can get later ones. A change in the number of copies causes no backup either.
-
-**Open.**
+**Tests.** `ArchiveReadingTest#aSecondGetsTheSettingsThatItsLeadersHadOrNone`, and `checks/finds/restore-reverts-settings`.

@@ -115,6 +115,29 @@ class RestoredChildTimeTest {
     assertThat(trip.path("reason").asString()).isEqualTo("it was not decided within 4000 ms");
   }
 
+  @Test
+  void aSagaWaitsForItsClientsRepeatThoughNoServiceIsDeclared() throws IOException {
+    Saga<String, Boolean> booking =
+        Saga.of(
+            "book",
+            String.class,
+            plan -> plan.awaitSignal("paid", Boolean.class, Duration.ofMinutes(1)));
+    App app = App.named("desk").saga(booking);
+    Cluster cluster = start(app, null);
+    ask(cluster, Request.start("book", "b", Json.write(""), 0));
+    cluster = start(app, new Snapshot.Taker(cluster).take());
+    ask(cluster, new Request.ReleaseCalls(0, false));
+
+    cluster.time().runFor(900_000);
+    assertThat(ask(cluster, Request.inspect("book", "b")).path("status").asString())
+        .isEqualTo("running");
+
+    ask(cluster, new Request.EndRecovery(0, 0, false));
+    cluster.time().runFor(900_000);
+    assertThat(ask(cluster, Request.inspect("book", "b")).path("status").asString())
+        .isEqualTo("compensated");
+  }
+
   private static JsonNode travel(Saga<String, String> part, boolean restored) throws IOException {
     return travel(part, restored, 0);
   }

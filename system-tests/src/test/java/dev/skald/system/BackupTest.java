@@ -96,7 +96,31 @@ class BackupTest {
             .contains("another cluster");
       }
     }
+    aCopyForReadingCanNeverCallOut(backups, key);
     aDamagedBackupLeavesNoCluster(backups, key);
+  }
+
+  private void aCopyForReadingCanNeverCallOut(Path backups, String key) throws Exception {
+    Path dir = temp.resolve("copy");
+    int port = RealCluster.freePorts();
+    Cli.succeed(
+        "restore",
+        "--from",
+        backups,
+        "--for-reading",
+        "--dir",
+        dir,
+        "--nodes=1",
+        "--port",
+        port,
+        key);
+    try (RealCluster copy = new RealCluster(dir)) {
+      Cli.succeed("up", "--dir", dir);
+      assertThat(copy.state("stock/pen").path("reserved").asInt()).isEqualTo(2);
+      assertThat(Cli.run("release-calls", "--same-course", "--dir", dir).err())
+          .contains("--for-reading");
+      assertThat(Cli.run("end-recovery", "--dir", dir).err()).contains("still held");
+    }
   }
 
   private void aDamagedBackupLeavesNoCluster(Path backups, String key) throws Exception {

@@ -92,6 +92,11 @@ public final class RestoreCommand extends FolderCommand {
   private @Nullable String at;
 
   @Option(
+      names = "--for-reading",
+      description = "Make a copy whose calls can never be released, beside a cluster that runs.")
+  private boolean forReading;
+
+  @Option(
       names = "--any-order",
       description =
           "Take a second of the archive that may hold a client's write without the one before.")
@@ -259,6 +264,10 @@ public final class RestoreCommand extends FolderCommand {
       say(
           "Its nodes have no data yet. On each machine, before the node first starts, run: skald restore-node node.toml");
     }
+    if (forReading) {
+      say("It can never make an outside call. Afterwards, stop it and delete its data.");
+      return;
+    }
     if (source.backups instanceof BackupPlace.Bucket
         && cluster.model().loadConfig().map(NodeConfig::backup).isEmpty()) {
       say(
@@ -270,7 +279,7 @@ public final class RestoreCommand extends FolderCommand {
     }
     say("It makes no outside call yet. What comes next depends on why you restored it.");
     say(
-        "TO READ EARLIER DATA beside a cluster that still runs: leave that one up, and never release this one's calls, which would repeat its payments. Afterwards, stop this one and delete its data.");
+        "TO READ EARLIER DATA beside a cluster that still runs: leave that one up, and never release this one's calls, which would repeat its payments. --for-reading rules that out. Afterwards, stop this one and delete its data.");
     say(
         "TO REPLACE THE OLD CLUSTER: first make sure that it is stopped for good, and then read on.");
     say(Recovery.choices(" --dir " + dir));
@@ -365,7 +374,10 @@ public final class RestoreCommand extends FolderCommand {
       ClusterFile cluster, BackupStore.Contents backup, @Nullable Replay replay)
       throws IOException, InterruptedException {
     return new RestorePlan(
-        changes, options.namesCode() ? buildToCheck(cluster, backup.format()) : null, replay);
+        forReading,
+        changes,
+        options.namesCode() ? buildToCheck(cluster, backup.format()) : null,
+        replay);
   }
 
   private ClusterFile restoreHere(

@@ -25,18 +25,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a backup becomes the data of a new cluster's nodes. It must be the same for them all.
  *
+ * @param forReading whether its calls may never be released
  * @param changes how the new cluster differs from the old one
  * @param build the code that must be able to read the backup, or null if that is not to be checked
  * @param replay the way through the archive, or null for the backup as it is
  */
-record RestorePlan(List<String> changes, @Nullable Manifest build, @Nullable Replay replay) {
+record RestorePlan(
+    boolean forReading, List<String> changes, @Nullable Manifest build, @Nullable Replay replay) {
   /** With only what that node needs in order to reach the point. */
   RestorePlan forNode(NodeConfig config, RestorePoint point) {
     if (replay == null) {
       return this;
     }
     List<ShardSpec> shards = restoreOf(config, replay.shards()).shards();
-    return new RestorePlan(changes, build, point.replayOf(i -> shards.get(i).isOn(config.node())));
+    return new RestorePlan(
+        forReading, changes, build, point.replayOf(i -> shards.get(i).isOn(config.node())));
   }
 
   private static Restore restoreOf(NodeConfig config, List<ReplayPlan> shards) {
@@ -81,6 +84,7 @@ record RestorePlan(List<String> changes, @Nullable Manifest build, @Nullable Rep
                 .toList();
     Restore restore = restoreOf(config, all);
     restore.note(changes);
+    restore.setForReading(forReading);
     List<ShardSpec> shards = restore.shards();
     try (RestoredFolder data =
         new RestoredFolder(

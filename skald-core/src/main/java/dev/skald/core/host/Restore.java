@@ -1,6 +1,7 @@
 package dev.skald.core.host;
 
 import dev.skald.core.backup.Archived;
+import dev.skald.core.backup.ForReading;
 import dev.skald.core.backup.LastBuild;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.ShardCut;
@@ -31,6 +32,7 @@ public final class Restore {
   private final long backupAt;
   private final long history;
   private List<String> changes = List.of();
+  private boolean forReading;
 
   /**
    * @param founding the new cluster's shards by its configuration. They must be as many as the old
@@ -61,6 +63,11 @@ public final class Restore {
     changes = List.copyOf(differences);
   }
 
+  /** See {@link ForReading}. */
+  public void setForReading(boolean beside) {
+    forReading = beside;
+  }
+
   /** In the order of the backup's. */
   public List<ShardSpec> shards() {
     return List.copyOf(shards);
@@ -87,6 +94,7 @@ public final class Restore {
     Placement.put(rows, shard);
     rows.delete(UpperHalf.KEY); // The halves may no longer share a node, and both have their rows.
     rows.delete(Archived.KEY);
+    ForReading.set(rows, forReading);
     OldRestoration.takeOver(rows, backupAt);
     Restores restores = new Restores(rows);
     restores.begin(backupAt);

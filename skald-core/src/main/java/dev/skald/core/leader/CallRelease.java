@@ -1,5 +1,6 @@
 package dev.skald.core.leader;
 
+import dev.skald.core.backup.ForReading;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.call.Call;
 import dev.skald.core.context.Context;
@@ -41,6 +42,11 @@ final class CallRelease {
   }
 
   Response release(Request.ReleaseCalls request) throws Failure {
+    if (ForReading.isIn(context.rows)) {
+      throw new Failure(
+          ResultCode.CONFLICT,
+          "this cluster was restored with --for-reading, so its calls would repeat another's. To replace that one, stop it for good and restore again");
+    }
     String change = context.restores.change();
     if (request.sameCourse() && !request.despiteChanges() && !change.isEmpty()) {
       throw new Failure(

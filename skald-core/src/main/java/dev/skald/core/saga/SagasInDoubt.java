@@ -163,7 +163,7 @@ final class SagasInDoubt {
     if (!restores.doubts(saga.epoch)) {
       return predatesLoss(saga) && (decisionOf(saga) != null || hasHeldCall(saga));
     }
-    return (restores.recovering() && restores.holds(saga.epoch) && applies(saga))
+    return (restores.recovering() && restores.holds(saga.epoch))
         || saga.waitsForListedCall()
         || !whyWaiting(saga).isEmpty();
   }
