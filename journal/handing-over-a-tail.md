@@ -62,7 +62,7 @@ The restored cluster took a saga for compensated that the lost one had gone on t
 ## What remains
 
 An old disk must still be the only bad one. The write is lost if the tail has a change of who is out before it, or if the peer that took the tail goes back afterwards.
-`restore --from-copy` reads no log whose store is lost, so a copy of both bad disks lacks the write too (seed 650001317). The drill takes a backup in place of a copy where a seed has that fault.
+`restore --from-copy` [reads such a log too](bugs/copy-ignores-log-of-lost-store.md), since 0.7.0.
 
 ## Tests that were inverted
 

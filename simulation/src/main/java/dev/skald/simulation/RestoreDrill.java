@@ -50,15 +50,12 @@ final class RestoreDrill {
   private List<WritesInTurn> writers = List.of();
 
   /** With an {@code archive}, it restores some second after the backup. */
-  RestoreDrill(
-      World world, CheckoutLoad checkouts, Set<Fault> faults, @Nullable ArchiveDrill archive) {
+  RestoreDrill(World world, CheckoutLoad checkouts, @Nullable ArchiveDrill archive) {
     this.archive = archive;
     this.world = world;
     this.checkouts = checkouts;
     random = world.cluster().newRandom();
-    // A copy may have only one bad disk in each shard.
-    fromCopy =
-        random.nextBoolean() && archive == null && !faults.contains(Fault.LOST_STORE_AND_OLD_DISK);
+    fromCopy = random.nextBoolean() && archive == null;
     taker = new Snapshot.Taker(world.cluster());
   }
 

@@ -189,9 +189,7 @@ final class Run {
     List<Load> loads = chooseLoads(drills);
     ArchiveDrill archive = archives ? new ArchiveDrill(world.cluster()) : null;
     RestoreDrill drill =
-        drills
-            ? new RestoreDrill(world, (CheckoutLoad) loads.getFirst(), recipe.faults(), archive)
-            : null;
+        drills ? new RestoreDrill(world, (CheckoutLoad) loads.getFirst(), archive) : null;
     // A wrong clock can end a cursor's retention.
     if (!drills && !recipe.faults().contains(Fault.CLOCK_STEP) && random.nextInt(3) == 0) {
       loads.addAll(FeedLoad.ofEachType(world.client(), world.cluster()));

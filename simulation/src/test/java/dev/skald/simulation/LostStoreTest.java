@@ -6,9 +6,13 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.simulation.lab.Flaw;
 import dev.skald.simulation.lab.Tape;
+import dev.skald.simulation.load.Client;
+import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Snapshot;
 import dev.skald.testkit.storage.SimStorage;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,6 +55,33 @@ class LostStoreTest {
 
           assertThat(stage.marks("t")).isEqualTo(Stage.upTo(21));
           third.start();
+        });
+  }
+
+  @Test
+  void soItDoesInACopyOfTheDisks() {
+    Stage.play(
+        TRIO,
+        stage -> {
+          stage.append("t", 1, 20);
+          stage.time.runFor(5000);
+          trimLogs(stage);
+          Node leader = stage.leader(0);
+          Node follower = stage.others(leader).getFirst();
+          stage.others(leader).getLast().crash();
+          SimStorage.Image old = follower.disk().copy();
+          Request last = stage.client.call("tape", "t", new Tape.Append(21, false, Flaw.NONE, ""));
+          assertThat(stage.cluster.ask(leader, last).status()).isEqualTo(200);
+          leader.crash();
+          follower.crash();
+          leader.disk().loseStore(0);
+          follower.disk().restore(old);
+
+          Snapshot copy = StoppedCopyTest.copyOf(stage);
+
+          Client restored = new Client(new Cluster(stage.cluster.app(), TRIO, 1, null, copy));
+          assertThat(restored.state("tape", "t", Tape.class).marks()).isEqualTo(Stage.upTo(21));
+          stage.cluster.nodes().forEach(Node::start);
         });
   }
 

@@ -68,6 +68,9 @@ public final class StoppedCopy {
   /** A shard's state, and the node whose disk holds it. */
   private record Saved(int node, int end, List<Integer> members, long time, Store.Export files) {}
 
+  /** A log whose store is lost, and where it ends. */
+  private record Tail(int node, Log log, Position last) {}
+
   private record Half(int node, int shard) {}
 
   private interface EntryVisitor {
@@ -164,6 +167,7 @@ public final class StoppedCopy {
     Saved inherited = splitOff.remove(id);
     Position best = inherited == null ? Position.NONE : inherited.files().position();
     Disk winner = null;
+    Tail tail = null;
     Map<Integer, Position> sound = new HashMap<>();
     for (Disk disk : disks) {
       Position last = lastOf(id, disk);
@@ -177,6 +181,15 @@ public final class StoppedCopy {
         best = last;
         winner = disk;
       }
+      if (last.equals(Position.NONE) && disk.shards().contains(id)) {
+        tail = later(tail, disk, id);
+      }
+    }
+    if (tail != null && winner != null && tail.last.compareTo(best) > 0) {
+      best = tail.last;
+      winner = beneath(tail, id, disks.stream().filter(d -> sound.containsKey(d.node())).toList());
+    } else {
+      tail = null;
     }
     if (winner == null && inherited != null) {
       return inherited; // It has done nothing of its own, and its parent had enough replicas.
@@ -184,7 +197,7 @@ public final class StoppedCopy {
       inherited.files().close();
     }
     long holders = sound.values().stream().filter(best::equals).count();
-    Saved saved = winner == null ? null : saveFrom(winner, id, holders);
+    Saved saved = winner == null ? null : saveFrom(winner, tail, id, holders);
     if (saved == null
         || 2 * saved.members().stream().filter(sound::containsKey).count()
             <= saved.members().size()) {
@@ -195,15 +208,46 @@ public final class StoppedCopy {
     return saved;
   }
 
-  private Saved saveFrom(Disk disk, int id, long holders) throws IOException {
+  private Saved saveFrom(Disk disk, @Nullable Tail tail, int id, long holders) throws IOException {
     try {
-      return replay(id, disk, holders);
+      return replay(id, disk, tail, holders);
     } catch (DamagedException damage) {
       throw new IOException(
           "Shard %d is damaged on n%d (%s). Take that data folder out of the copy"
               .formatted(id, disk.node() + 1, damage.getMessage()),
           damage);
     }
+  }
+
+  private @Nullable Tail later(@Nullable Tail known, Disk disk, int id) throws IOException {
+    Log log = disk.log(id);
+    List<Log.Entry> end =
+        log.firstIndex() > log.lastIndex()
+            ? List.of()
+            : ask(done -> log.read(log.lastIndex(), 1, done));
+    if (end.isEmpty()) {
+      return known;
+    }
+    Position last = new Position(end.getFirst().term(), end.getFirst().index());
+    return known != null && known.last.compareTo(last) >= 0
+        ? known
+        : new Tail(disk.node(), log, last);
+  }
+
+  /** A disk that the tail goes on from. If another is old, only the tail has the last write. */
+  private Disk beneath(Tail tail, int id, List<? extends Disk> disks) throws IOException {
+    for (Disk disk : disks) {
+      try {
+        if (follow(disk.log(id), tail, disk.store(id).position(), entry -> {}).equals(tail.last)) {
+          return disk;
+        }
+      } catch (DamagedException gap) {
+        // Another may reach further.
+      }
+    }
+    throw new IOException(
+        "The copy may lack acknowledged writes, since n%d's log of shard %d is ahead of every store in it.%s"
+            .formatted(tail.node + 1, id, describeFaults()));
   }
 
   private String describeFaults() {
@@ -218,7 +262,7 @@ public final class StoppedCopy {
       return Position.NONE;
     }
     try {
-      return follow(disk.log(id), disk.store(id).position(), entry -> noteSplit(disk, entry));
+      return follow(disk.log(id), null, disk.store(id).position(), entry -> noteSplit(disk, entry));
     } catch (DamagedException damage) {
       lacks(disk.node(), "shard " + id + " is damaged: " + damage.getMessage());
       return Position.NONE;
@@ -231,17 +275,25 @@ public final class StoppedCopy {
     }
   }
 
-  /** Visits the entries that go on from {@code stored}, and gives the position of the last. */
-  private Position follow(Log log, Position stored, EntryVisitor visitor) throws IOException {
+  /**
+   * Visits the entries that go on from {@code stored}, and gives the position of the last. A {@code
+   * tail} takes the log's place from its first entry on.
+   */
+  private Position follow(Log log, @Nullable Tail tail, Position stored, EntryVisitor visitor)
+      throws IOException {
     Position last = stored;
-    while (last.index() < log.lastIndex()) {
+    Log ending = tail == null ? log : tail.log;
+    while (last.index() < ending.lastIndex()) {
       long next = last.index() + 1;
-      List<Log.Entry> entries = ask(done -> log.read(next, READ_BYTES, done));
+      boolean inEnding = tail == null || next >= ending.firstIndex();
+      List<Log.Entry> entries = ask(done -> (inEnding ? ending : log).read(next, READ_BYTES, done));
       if (entries.isEmpty()) {
         throw new DamagedException("its log lacks entry " + next, null);
       }
       for (Log.Entry entry : entries) {
-        if (entry.previousTerm() != last.term()) {
+        if (!inEnding && entry.index() >= ending.firstIndex()) {
+          break;
+        } else if (entry.previousTerm() != last.term()) {
           return last; // A checkpoint has outrun the log, which ends in entries that it replaced.
         }
         visitor.visit(entry);
@@ -252,13 +304,14 @@ public final class StoppedCopy {
   }
 
   /** If a quorum of disks are {@code holders} of the whole log, the cluster has kept all of it. */
-  private Saved replay(int id, Disk disk, long holders) throws IOException {
+  private Saved replay(int id, Disk disk, @Nullable Tail tail, long holders) throws IOException {
     long confirmed = disk.log(id).committedIndex();
     Store store = disk.store(id);
     List<byte[]> unconfirmed = new ArrayList<>();
     CommittedState state = new CommittedState(store);
     follow(
         disk.log(id),
+        tail,
         store.position(),
         entry -> {
           byte[] batch = Reconfiguration.unmark(entry.payload());
