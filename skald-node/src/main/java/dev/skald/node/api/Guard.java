@@ -24,7 +24,7 @@ public record Guard(TokenFile clients, TokenFile admins, BooleanSupplier removed
   private static final String UNREADABLE = "This node can't read its file of tokens; use another";
 
   Caller authenticate(RequestHead head) throws Rejection {
-    checkMember();
+    requireCurrent();
     byte[] token = bearerOf(head).getBytes(ISO_8859_1);
     Caller caller = admins.callerOf(token);
     caller = caller != null ? caller : clients.callerOf(token);
@@ -47,7 +47,7 @@ public record Guard(TokenFile clients, TokenFile admins, BooleanSupplier removed
 
   /** Whose rights a {@link WatchToken} lends, for that address. */
   Caller issuerOf(String text, Address address) throws Rejection {
-    checkMember();
+    requireCurrent();
     WatchToken token = WatchToken.parse(text);
     if (token == null) {
       throw unauthorized("The parameter token takes only a token from /v1/watch-tokens");
@@ -67,10 +67,12 @@ public record Guard(TokenFile clients, TokenFile admins, BooleanSupplier removed
         : new Rejection(503, UNREADABLE);
   }
 
-  private void checkMember() throws Rejection {
+  private void requireCurrent() throws Rejection {
     if (removed.getAsBoolean()) {
       throw new Rejection(503, "This node has been removed from its cluster; use another");
     }
+    admins.keepFresh();
+    clients.keepFresh();
   }
 
   private static Rejection unauthorized(String detail) {

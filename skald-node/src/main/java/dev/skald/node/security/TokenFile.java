@@ -2,6 +2,7 @@ package dev.skald.node.security;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.skald.core.cluster.Moment;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.TextFiles;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
 /** A file of bearer tokens, with one {@link Credential} on each line. */
 public final class TokenFile {
   private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
+
+  /** No request is judged by a reading that is older than this. */
+  private static final long FRESH_MILLIS = 2000;
 
   /** A credential, with its token ready to be compared. */
   private record Accepted(Credential credential, byte[] token) {
@@ -39,7 +44,14 @@ public final class TokenFile {
 
   private volatile boolean readable = true;
 
-  private TokenFile(Path file, Caller unnamed) {
+  /** When the last reading began. */
+  private volatile Moment readAt;
+
+  private final Supplier<Moment> clocks;
+
+  TokenFile(Path file, Caller unnamed, Supplier<Moment> clocks) {
+    this.clocks = clocks;
+    readAt = clocks.get();
     this.file = file;
     this.unnamed = unnamed;
     accepted = read().stream().map(Accepted::new).toList();
@@ -47,12 +59,37 @@ public final class TokenFile {
 
   /** Throws {@link ConfigException} if the file is missing, wrong or readable by all. */
   public static TokenFile ofClients(Path file) {
-    return new TokenFile(file, Caller.CLIENT);
+    return new TokenFile(file, Caller.CLIENT, TokenFile::now);
   }
 
   /** As {@link #ofClients}, but a token with no name may do everything. */
   public static TokenFile ofAdmins(Path file) {
-    return new TokenFile(file, Caller.ADMIN);
+    return new TokenFile(file, Caller.ADMIN, TokenFile::now);
+  }
+
+  private static Moment now() {
+    return new Moment(System.nanoTime() / 1_000_000, System.currentTimeMillis());
+  }
+
+  /**
+   * Reads the file now if no {@link #reload} has lately, as after a slow start, a pause or a sleep.
+   * Either clock may be the only one that shows that.
+   */
+  public void keepFresh() {
+    if (isStale()) {
+      synchronized (this) {
+        if (isStale()) {
+          reload();
+        }
+      }
+    }
+  }
+
+  private boolean isStale() {
+    Moment now = clocks.get();
+    Moment read = readAt;
+    return now.millis() - read.millis() > FRESH_MILLIS
+        || now.wallMillis() - read.wallMillis() > FRESH_MILLIS;
   }
 
   /** The first token that has no name, and so all of this file's rights; or else the first. */
@@ -100,7 +137,8 @@ public final class TokenFile {
    * Takes up changes. A wrong file adds no token. It may be half saved, so it revokes those that it
    * lacks only once it has been wrong twice in a row.
    */
-  public void reload() {
+  public synchronized void reload() {
+    Moment began = clocks.get();
     try {
       List<Credential> fresh = read();
       if (!fresh.equals(credentials())) {
@@ -117,6 +155,7 @@ public final class TokenFile {
         revokeUnlisted();
       }
     }
+    readAt = began;
   }
 
   private void revokeUnlisted() {

@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.core.cluster.Moment;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.security.Scope.Verb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No slip in editing a token file gives anybody more than was meant. */
@@ -47,6 +50,23 @@ class TokenFileTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(", line ")
         .hasMessageNotContaining(TOKEN);
+  }
+
+  /** Both clocks show a slow start or a pause, and only the wall clock a sleep. */
+  @ParameterizedTest
+  @CsvSource({"2001,2001", "0,2001", "2001,-3600000"})
+  void noReadingCountsForOverTwoSeconds(long monotonic, long wall) throws IOException {
+    AtomicReference<Moment> now = new AtomicReference<>(new Moment(0, 0));
+    TokenFile tokens = new TokenFile(write(TOKEN), Caller.CLIENT, now::get);
+    write(OTHER);
+    tokens.keepFresh();
+    assertThat(tokens.callerOf(TOKEN.getBytes(US_ASCII))).isNotNull();
+
+    now.set(new Moment(monotonic, wall));
+    tokens.keepFresh();
+
+    assertThat(tokens.callerOf(TOKEN.getBytes(US_ASCII))).isNull();
+    assertThat(tokens.callerOf(OTHER.getBytes(US_ASCII))).isNotNull();
   }
 
   @Test
