@@ -140,6 +140,10 @@ final class Firings {
   }
 
   private void fireFirst() {
+    Due due = schedules.firstDue();
+    if (due == null) {
+      return;
+    }
     if (readAhead-- <= 0) {
       List<Address> next = schedules.nextObjects(Rows.READ_AHEAD);
       ObjectRow.readAhead(context.rows, next);
@@ -149,10 +153,7 @@ final class Firings {
         backlogs.add(next.getFirst());
       }
     }
-    Due due = schedules.firstDue();
-    if (due != null) {
-      fire(due.timer(), due.schedule(), Place.FIRST);
-    }
+    fire(due.timer(), due.schedule(), Place.FIRST);
   }
 
   private void fireFromLine(Due due) {

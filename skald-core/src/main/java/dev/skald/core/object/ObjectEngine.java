@@ -112,7 +112,6 @@ public final class ObjectEngine {
     events.tick(inboxCongested);
     stepKeys.tick();
     clients.expect(List.of()); // An idle shard must not keep calls that it has refused.
-    schedules.tick();
   }
 
   /** Names the code that resident work may need. {@link StoredWork} does so for rows. */

@@ -24,12 +24,15 @@ import org.jspecify.annotations.Nullable;
  * written, and the next leader finds the rows where they were. See journal/schedule-backlogs.md.
  */
 public final class Backlogs {
-  private static final int KEYS_IN_MEMORY = 32;
+  // The keys in memory: so many for all backlogs together, but within these bounds for each.
+  private static final int KEYS = 8192;
+  private static final int FEWEST_KEYS = 32;
+  private static final int MOST_KEYS = 512;
 
   /** This leaves out the backlogs of schedules that wait in a line, since lines have limits. */
   private static final int MOST = 4096;
 
-  private static final class Backlog {
+  private final class Backlog {
     final Address object;
 
     /** Its keys before {@link #unread}. */
@@ -64,7 +67,7 @@ public final class Backlogs {
     void add(Key key) {
       if (unread == null || key.compareTo(unread) < 0) {
         first.add(key);
-        if (first.size() > KEYS_IN_MEMORY) {
+        if (first.size() > keysOfEach()) {
           unread = first.removeLast();
         }
       }
@@ -81,6 +84,10 @@ public final class Backlogs {
   Backlogs(Rows rows, Function<Key, Address> objectOf) {
     this.rows = rows;
     this.objectOf = objectOf;
+  }
+
+  private int keysOfEach() {
+    return Math.clamp(KEYS / byObject.size(), FEWEST_KEYS, MOST_KEYS);
   }
 
   public boolean hasRoomFor(Address object) {
@@ -122,12 +129,12 @@ public final class Backlogs {
   }
 
   /** Takes the first of the shard's queue, if its object has a backlog which it must join. */
-  boolean take(Due due, Key key) {
-    Backlog backlog = byObject.isEmpty() ? null : byObject.get(due.timer().object());
+  boolean take(Key key) {
+    Backlog backlog = byObject.isEmpty() ? null : byObject.get(objectOf.apply(key));
     if (backlog == null
         || (backlog.awaited != null
             && !backlog.inLine
-            && due.occurrence() <= backlog.awaited.occurrence())) {
+            && rows.require(key, Schedule::read).occurrence() <= backlog.awaited.occurrence())) {
       return false;
     }
     backlog.last = backlog.reaches(key) ? backlog.last : key;
@@ -195,7 +202,7 @@ public final class Backlogs {
 
   /** A page serves every backlog that goes on in it, or each would read the rows of all. */
   private void readPage(Key from, Key end) {
-    KeyPage page = rows.pageOnce(from, end, KEYS_IN_MEMORY);
+    KeyPage page = rows.pageOnce(from, end, keysOfEach());
     Key to = requireNonNullElse(page.next(), end);
     Map<Address, Backlog> served = new HashMap<>();
     for (Backlog backlog : byObject.values()) {

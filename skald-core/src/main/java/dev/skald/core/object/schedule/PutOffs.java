@@ -60,8 +60,13 @@ final class PutOffs {
   PutOffs(BatchContext context) {
     this.context = context;
     Unrecorded stored = context.rows.get(UNRECORDED, Unrecorded::read);
-    unrecorded =
-        stored != null ? stored : new Unrecorded(Long.MAX_VALUE, context.now() + CHAIN_MILLIS);
+    unrecorded = stored != null ? stored : saved(context.now(), context.now() + CHAIN_MILLIS);
+  }
+
+  private Unrecorded saved(long last, long bound) {
+    Unrecorded row = new Unrecorded(last, bound);
+    context.rows.put(UNRECORDED, row);
+    return row;
   }
 
   static int groupOf(Address object) {
@@ -73,13 +78,6 @@ final class PutOffs {
     return Math.max(unrecorded.bound, boundOf(groupOf(object)));
   }
 
-  /** Begins to keep rows, once the cluster writes a format that has them. */
-  void tick() {
-    if (!isRecording()) {
-      setUnrecorded(context.now(), unrecorded.bound);
-    }
-  }
-
   /** Takes each schedule that is stored, unless later ones may pass it. */
   void note(Address object, Schedule schedule) {
     int group = groupOf(object);
@@ -89,24 +87,14 @@ final class PutOffs {
     }
   }
 
+  /** Takes each schedule that is removed, since another of format 5 may follow it. */
   void noteRemoved(Schedule schedule) {
     long chained = schedule.due() + CHAIN_MILLIS;
     if (schedule.isPutOff()
         && schedule.occurrence() <= unrecorded.last
         && schedule.due() <= unrecorded.bound
         && chained > unrecorded.bound) {
-      setUnrecorded(unrecorded.last, chained);
-    }
-  }
-
-  private boolean isRecording() {
-    return unrecorded.last != Long.MAX_VALUE;
-  }
-
-  private void setUnrecorded(long last, long bound) {
-    unrecorded = new Unrecorded(last, bound);
-    if (isRecording()) {
-      context.rows.put(UNRECORDED, unrecorded);
+      unrecorded = saved(unrecorded.last, chained);
     }
   }
 

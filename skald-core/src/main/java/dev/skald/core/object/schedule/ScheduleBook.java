@@ -71,10 +71,6 @@ public final class ScheduleBook {
     earliestPutOff = new EarliestSchedules(context, this, Schedule::isPutOff);
   }
 
-  public void tick() {
-    putOffs.tick();
-  }
-
   public @Nullable Schedule get(Timer timer) {
     DueAt due = context.rows.get(rowKey(timer), DueAt::read);
     return due == null ? null : context.rows.require(timerKey(timer, due.time()), Schedule::read);
@@ -174,12 +170,11 @@ public final class ScheduleBook {
   /** There must be {@link #anyDue}. Null means that it has joined its object's backlog. */
   public @Nullable Due firstDue() {
     Key key = requireNonNull(timers.firstDue(context.passed()));
-    Due due = dueAt(key);
-    if (backlogs.take(due, key)) {
+    if (backlogs.take(key)) {
       timers.passOver(key);
       return null;
     }
-    return due;
+    return dueAt(key);
   }
 
   public Backlogs backlogs() {
@@ -193,7 +188,9 @@ public final class ScheduleBook {
   }
 
   private Address objectOf(Key key) {
-    return readTimer(timers.rest(key)).object();
+    Input in = timers.rest(key);
+    in.skip(Integer.BYTES);
+    return Address.read(in);
   }
 
   private Due dueAt(Key key) {
