@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -132,6 +133,30 @@ class LastBatchTest {
           leader.start();
 
           runTo(sentAt + WAIT_MILLIS - 50);
+          assertThat(status("o")).isEqualTo("running");
+        });
+  }
+
+  /** No process is left that knows when the followers took it. */
+  @ParameterizedTest
+  @CsvSource({"3,100", "3,240", "3,260", "3,500", "3,990", "5,240", "5,500"})
+  void evenIfAllThenRestart(int copies, long suspendedMillis) {
+    atEachMoment(
+        copies,
+        moment -> {
+          Network.Trap loss =
+              cluster.network().trap(frame -> moment < 4 && isFromLeader(frame.to(), frame.from()));
+          leader.suspend(suspendedMillis);
+          long sentAt = time.trueMillis();
+          leader.submit(List.of(start("o")), answers -> {});
+          time.runFor(3 + moment);
+          cluster.nodes().forEach(Node::crash);
+          leader.setClockError(0);
+          loss.open();
+          time.runFor(3000);
+          cluster.nodes().forEach(Node::start);
+
+          runTo(sentAt + WAIT_MILLIS - 20);
           assertThat(status("o")).isEqualTo("running");
         });
   }

@@ -85,7 +85,11 @@ class TimeInOutagesTest {
     }
     leader.suspend(millis);
 
-    assertThat(errorOfATurn()).isBetween(0L, 50L);
+    long sentAt = time.trueMillis();
+    send("tick", new Meter.Tick());
+    long answeredAt = time.trueMillis();
+
+    assertThat(read("readAt")).isBetween(Math.max(sentAt, answeredAt - 50), answeredAt + 10);
   }
 
   private long errorOfATurn() {

@@ -39,7 +39,7 @@ public final class Lab {
         .object("desk", new Desk(List.of()))
         .object("alarm", new Alarm(Map.of(), 0, List.of()))
         .object("procession", new Procession(0, 0, List.of()))
-        .object("metronome", new Metronome(0, 0, List.of()))
+        .object("metronome", new Metronome(0, 0, 0, List.of()))
         .object("shelf", new Shelf(0))
         .object("gate", new Gate(List.of()))
         .object("purse", new Purse(List.of()))

@@ -10,11 +10,12 @@ import java.util.List;
 
 /**
  * Has an interval that its other schedules set again, which may be set for the past or throw. It
- * notes any beat that is not for a later time than the last.
+ * notes any beat that is not for a later time than the last, and any turn that is dated back.
  *
  * @param last the due time of the latest beat, or the time at which the first interval was set
+ * @param woundAt the time that its latest {@link Wind} read
  */
-public record Metronome(long last, int beatsLeft, List<String> wrong) {
+public record Metronome(long last, long woundAt, int beatsLeft, List<String> wrong) {
   private static final int BEATS = 12;
 
   /** Starts the interval unless it runs, and has it set again at {@code at}. */
@@ -23,11 +24,16 @@ public record Metronome(long last, int beatsLeft, List<String> wrong) {
     @Override
     public Metronome apply(Metronome metronome, Turn<Metronome> turn) {
       turn.schedule(name, Instant.ofEpochMilli(at), retime);
+      long now = turn.now().toEpochMilli();
+      List<String> wrong =
+          now >= metronome.woundAt
+              ? metronome.wrong
+              : Lab.with(metronome.wrong, "it read " + now + " after " + metronome.woundAt);
       if (metronome.beatsLeft > 0) {
-        return metronome;
+        return new Metronome(metronome.last, now, metronome.beatsLeft, wrong);
       }
       beatEvery(period, turn);
-      return new Metronome(turn.now().toEpochMilli(), BEATS, metronome.wrong);
+      return new Metronome(now, now, BEATS, wrong);
     }
   }
 
@@ -54,7 +60,7 @@ public record Metronome(long last, int beatsLeft, List<String> wrong) {
           due > metronome.last
               ? metronome.wrong
               : Lab.with(metronome.wrong, "it beat for " + due + " after " + metronome.last);
-      return new Metronome(due, metronome.beatsLeft - 1, wrong);
+      return new Metronome(due, metronome.woundAt, metronome.beatsLeft - 1, wrong);
     }
   }
 

@@ -20,6 +20,7 @@ import dev.skald.core.state.Recorder;
 import dev.skald.core.state.Resident;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Sweep;
+import dev.skald.core.time.DatesAhead;
 import dev.skald.core.time.GapKeeper;
 import dev.skald.core.time.Gaps;
 import dev.skald.core.time.LastSeen;
@@ -71,6 +72,7 @@ public sealed class BatchContext permits TurnContext {
   private final Supplier<History> history;
 
   private final LastSeen lastSeen;
+  public final DatesAhead datesAhead;
   private final GapKeeper gapKeeper;
   private Retention retention;
   private final List<Recorder<?>> recorders = new ArrayList<>();
@@ -106,7 +108,8 @@ public sealed class BatchContext permits TurnContext {
     shard = Placement.get(rows, replica.shard());
     sweep = new Sweep(rows, state, shard);
     lastSeen = new LastSeen(rows);
-    time = new ShardTime(replica.clock(), loop, state.time());
+    datesAhead = new DatesAhead(rows);
+    time = new ShardTime(replica.clock(), loop, state.time(), state.dates().last());
     slice = new TimeSlice(loop);
     batch = new OpenBatch(loop, rows, settings, account(Use.UNCOMMITTED_BATCHES));
     stalledWork = new StalledWork(rows, time::now);
@@ -163,6 +166,7 @@ public sealed class BatchContext permits TurnContext {
   public void readClocks() {
     time.readClocks();
     gapKeeper.clocksRead(retentionMillis);
+    datesAhead.clocksRead(time);
   }
 
   /** See {@link Gaps#latestStart}. */
@@ -275,6 +279,7 @@ public sealed class BatchContext permits TurnContext {
 
   /** Closes the open batch, and gives its entry. */
   public byte[] seal() {
+    datesAhead.seal(passed() - retentionMillis());
     return rows.seal(passed(), gapKeeper.takeDates());
   }
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Entries' dates need not rise, since a clock may have been wrong. But a block expires one
  * retention after a time that was not behind the true one, and no date is much ahead of the true
- * time. So any one block can prove that all before it are too early.
+ * time. So any one block can prove that all before it are too early, apart from those of {@link
+ * dev.skald.core.time.DatesAhead}.
  */
 final class TimeSearch {
   private final BatchContext context;
@@ -40,7 +41,7 @@ final class TimeSearch {
         }
       }
     }
-    return early;
+    return Math.min(early, context.datesAhead.lastBatchBefore(time));
   }
 
   private static boolean isBefore(@Nullable Block block, long time) {

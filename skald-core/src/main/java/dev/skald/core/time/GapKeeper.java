@@ -27,6 +27,9 @@ public final class GapKeeper {
   private long first;
   private long last;
 
+  /** The latest date of the batch before it. */
+  private long sealedUpTo;
+
   /** {@code committed} are the dates of the shard's last batch. */
   public GapKeeper(
       Rows rows, ShardTime time, boolean hasPeers, BatchDates committed, long retention) {
@@ -36,10 +39,14 @@ public final class GapKeeper {
     gaps = Gaps.load(rows);
     stoodStillAt = time.stoodStillAt();
     passedBefore = time.passed();
+    sealedUpTo = committed.last();
     first = last = time.now();
-    boolean justWoke = time.stoodStillWithin(LATELY_MILLIS);
-    BatchDates judged =
-        justWoke ? committed.after(new BatchDates.Verdict(time.now(), true)) : committed;
+    // No disk tells whether a suspension that was too short for a refusal came just before it.
+    long begunBy =
+        time.stoodStillWithin(LATELY_MILLIS)
+            ? time.now()
+            : Math.min(time.now(), committed.last() + ShardClock.HIDDEN_MILLIS);
+    BatchDates judged = committed.after(new BatchDates.Verdict(begunBy, true));
     save(gaps.with(judged, retention));
   }
 
@@ -62,12 +69,15 @@ public final class GapKeeper {
     passedBefore = time.passed();
   }
 
-  /** Gives the dates of the batch that is being sealed. Those of the next are later. */
+  /** Gives the dates of the batch that is being sealed. */
   public BatchDates takeDates() {
     if (!hasPeers) {
       return BatchDates.NONE;
     }
-    BatchDates dates = new BatchDates(first, Math.max(last, time.now()));
+    // A date that the last batch gave too stays trusted, since its clients may have been answered.
+    long from = first == sealedUpTo ? first + 1 : first;
+    sealedUpTo = Math.max(last, time.now());
+    BatchDates dates = new BatchDates(from, Math.max(from, sealedUpTo));
     time.moveOn();
     first = last = time.now();
     return dates;

@@ -1,6 +1,7 @@
 package dev.skald.core.time;
 
 import static dev.skald.core.time.ShardClock.DISPUTE_MILLIS;
+import static dev.skald.core.time.ShardClock.HIDDEN_MILLIS;
 
 /** What a replica knows of a peer's two clocks. Moments are by its own monotonic clock. */
 final class PeerClock {
@@ -20,6 +21,10 @@ final class PeerClock {
   long reading = UNKNOWN;
   int stamp = NO_STAMP;
   long heardAt;
+
+  // Its wall clock in the last frame that ended a round trip, and when that came.
+  long answer = UNKNOWN;
+  long answeredAt;
 
   /** When the readings behind the ceilings were asked for. */
   long askedAt = UNKNOWN;
@@ -67,9 +72,18 @@ final class PeerClock {
     return askedAt == UNKNOWN ? UNKNOWN : at + mostAhead;
   }
 
+  /** Whether its latest reading is above its ceiling, or the first for so long that it may be. */
+  boolean hasStepped(long toleranceMillis, long freshMillis) {
+    return answer == UNKNOWN
+        || heardAt - answeredAt > freshMillis
+        || reading > ceiling(heardAt) + toleranceMillis;
+  }
+
   /** Its latest readings were taken after {@code asked}. */
   void bound(long asked) {
     lastAskedAt = Math.max(lastAskedAt, asked);
+    answer = reading;
+    answeredAt = heardAt;
     long ahead = reading - asked;
     boolean steppedOn = reading - heardAt > mostAhead;
     if (outdated
@@ -110,10 +124,10 @@ final class PeerClock {
     if (roundTrip != UNKNOWN) {
       time(roundTrip);
     }
-    if (roundTrip <= DISPUTE_MILLIS) {
+    if (roundTrip <= HIDDEN_MILLIS) {
       heardUs = roundTrip != UNKNOWN;
       slowSince = UNKNOWN;
-    } else if (slowSince == UNKNOWN || roundTrip > slowRoundTrip + DISPUTE_MILLIS) {
+    } else if (slowSince == UNKNOWN || roundTrip > slowRoundTrip + HIDDEN_MILLIS) {
       heardUs = false;
       slowSince = heardAt;
       slowRoundTrip = roundTrip;

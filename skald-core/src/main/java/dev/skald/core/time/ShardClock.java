@@ -27,6 +27,15 @@ public final class ShardClock {
   /** Clocks that are certainly further apart than this are in dispute. */
   static final long DISPUTE_MILLIS = 1000;
 
+  /** The most that a certain time is ahead of the true one: by a dispute and a round trip. */
+  static final long MOST_LEAD_MILLIS = 2 * DISPUTE_MILLIS;
+
+  /**
+   * The longest suspension that a batch can hide once a follower has taken it. Followers refuse a
+   * leader that may have had a longer one, and it steps down when it learns of that.
+   */
+  static final long HIDDEN_MILLIS = 250;
+
   /** How long after it was asked for a ceiling counts. */
   private static final long CEILING_MILLIS = KEEP_MILLIS + FRESH_MILLIS;
 
@@ -84,6 +93,9 @@ public final class ShardClock {
 
   /** When a peer's clock was last newly found ahead of this one, as it is after a suspension. */
   private long overtakenAt = UNKNOWN;
+
+  /** When this clock was last seen to step forward, or a peer's to step past it. */
+  private long steppedAt = UNKNOWN;
 
   public ShardClock(Loop loop, ShardSpec spec, int node) {
     this.loop = loop;
@@ -166,7 +178,10 @@ public final class ShardClock {
     peer.echoed(echoed ? roundTrip - ROUNDING_MILLIS : UNKNOWN);
     stopwatch.heard(index, reading, stamp, echoed ? at - roundTrip : UNKNOWN);
     peer.doubtIfSetBack(echoed ? at - roundTrip : at);
-    if (echoed && at - roundTrip + ROUNDING_MILLIS >= wokeAt) {
+    if (echoed && at - roundTrip + ROUNDING_MILLIS >= Math.max(wokeAt, steppedAt)) {
+      if (reading > own + TOLERANCE_MILLIS && peer.hasStepped(TOLERANCE_MILLIS, FRESH_MILLIS)) {
+        stepped(at);
+      }
       peer.bound(at - roundTrip);
       ownAheadWhenAsked = ownAhead;
       knewBothPeers = lastAsked(lastAsked(null)).bounded();
@@ -174,7 +189,7 @@ public final class ShardClock {
         noteAgreement(at);
       }
     }
-    return stoodStill;
+    return stoodStill || lost > HIDDEN_MILLIS;
   }
 
   /** The latest that the time can be, as round trips have shown it. */
@@ -223,9 +238,22 @@ public final class ShardClock {
     long own = loop.wallMillis();
     if (own - at - ownAhead > DISPUTE_MILLIS) {
       woke(at);
+    } else if (own - at - ownAhead > TOLERANCE_MILLIS) {
+      stepped(at);
     }
     ownAhead = own - at;
     return own;
+  }
+
+  /**
+   * Only readings that held together may agree. A peer that was ahead of this clock may have been
+   * set since, so it can't side with a clock that has just stepped until it has been asked again.
+   */
+  private void stepped(long at) {
+    steppedAt = at;
+    for (PeerClock peer : peers) {
+      peer.outdated |= peer.floor(at) > at + ownAhead + TOLERANCE_MILLIS;
+    }
   }
 
   /** Whether the machine is known to have slept, and no round trip has shown the time since. */
@@ -322,12 +350,12 @@ public final class ShardClock {
       return loop.wallMillis();
     }
     long at = loop.millis();
-    long latest = loop.wallMillis();
+    long latest = own(at);
     long second = 0;
     long third = 0;
     int heard = 0;
     for (PeerClock peer : peers) {
-      long reading = freshReading(peer, at);
+      long reading = peer.bounded() && at - peer.answeredAt <= FRESH_MILLIS ? peer.answer : UNKNOWN;
       heard += reading == UNKNOWN ? 0 : 1;
       third = Math.max(third, Math.min(second, reading));
       second = Math.max(second, Math.min(latest, reading));
@@ -346,6 +374,9 @@ public final class ShardClock {
     long at = loop.millis();
     long own = own(at);
     Estimate time = others.isEmpty() ? new Estimate(own, own, true) : withPeers(own, at, passed);
+    if (time.now() - time.earliest() > MOST_LEAD_MILLIS) {
+      time = new Estimate(time.earliest(), time.now(), false);
+    }
     if (time.certain()) {
       leastAhead = time.earliest() - at;
     }

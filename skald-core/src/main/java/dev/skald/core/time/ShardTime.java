@@ -7,7 +7,19 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The time as one leader's turns see it. It stands still during a round of work. */
+/**
+ * The time as one leader's turns see it. It stands still during a round of work. While at most one
+ * clock is wrong at a time:
+ *
+ * <ul>
+ *   <li>{@link #passed} and {@link #reached} are never ahead of the true time. Work falls due by
+ *       them.
+ *   <li>{@link #now} is never behind it, unless the machine was suspended. Waits count from it, and
+ *       {@link Gaps} make up for a suspension.
+ *   <li>A {@link #certain} time never goes back, under this leader or any later one. Handlers read
+ *       no other.
+ * </ul>
+ */
 public final class ShardTime {
   /** Why work that needs the time must wait, while {@link #now} is not {@link #certain}. */
   public static final String DOUBT =
@@ -21,12 +33,7 @@ public final class ShardTime {
   /** Long enough to hear from every live replica. */
   private static final long ASKING_MILLIS = 300;
 
-  /**
-   * A ceiling varies with the network's delay. {@link #now} waits that out, and does not go back.
-   */
-  private static final long JITTER_MILLIS = 200;
-
-  /** How far {@link #moveOn} may take {@link #now} ahead of the clocks. */
+  /** How far {@link #moveOn} may take {@link #now} ahead of the clocks at once. */
   private static final long MOST_MOVED_MILLIS = 2;
 
   private static final long WARNING_MILLIS = 2000;
@@ -44,6 +51,12 @@ public final class ShardTime {
 
   /** {@link #now}, as the clocks last gave it. */
   private long read;
+
+  /** No later {@link #now} is before this, the latest that may have been certain. */
+  private long given;
+
+  /** When {@link #moveOn} may next move a time that stands ahead of the clocks. */
+  private long movesAt = Long.MIN_VALUE;
 
   /** How far {@link #now} was ahead of the monotonic clock when it was read. */
   private long offset;
@@ -70,8 +83,12 @@ public final class ShardTime {
   private long doubtedAt;
   private boolean warned;
 
-  /** {@code committed} is the time of the shard's last batch. */
-  public ShardTime(ShardClock clock, Loop loop, long committed) {
+  /**
+   * @param committed the time of the shard's last batch
+   * @param lastDate the latest {@link #now} of that batch, or 0
+   */
+  public ShardTime(ShardClock clock, Loop loop, long committed, long lastDate) {
+    given = lastDate;
     this.clock = clock;
     this.loop = loop;
     passed = committed;
@@ -84,7 +101,10 @@ public final class ShardTime {
     passed = Math.max(passed, clock.passed());
     ShardClock.Estimate time = clock.estimate(passed);
     read = Math.max(passed, time.now());
-    now = now - read <= JITTER_MILLIS ? Math.max(now, read) : read;
+    // Only a predecessor's date can be further ahead, and then it was not certain.
+    given = Math.min(given, read + ShardClock.MOST_LEAD_MILLIS);
+    now = Math.max(given, read);
+    given = time.certain() ? now : given;
     offset = now - loop.millis();
     stoodStillAt = clock.stoodStillAt();
     leastOffset = Math.min(leastOffset, offset);
@@ -101,9 +121,20 @@ public final class ShardTime {
     }
   }
 
-  /** Begins a new millisecond, so that no date belongs to two batches. */
+  /**
+   * Begins a new millisecond, so that a date seldom belongs to two batches. A time that is well
+   * ahead of the clocks moves at half their pace at most, so they catch up.
+   */
   void moveOn() {
-    now += now < read + MOST_MOVED_MILLIS ? 1 : 0;
+    if (now >= read + MOST_MOVED_MILLIS) {
+      long at = loop.millis();
+      if (at < movesAt) {
+        return;
+      }
+      movesAt = at + 2;
+    }
+    now++;
+    given = certain ? now : given;
   }
 
   /** Whether the machine has been found to have been suspended in the last so long. */

@@ -234,7 +234,7 @@ class ShardClockTest {
     if (peerRestarted) {
       start(1);
     }
-    ShardTime turns = new ShardTime(clocks[0], loops[0], 0);
+    ShardTime turns = new ShardTime(clocks[0], loops[0], 0, 0);
     turns.handlerRead(turns.offset(), turns.stoodStillAt());
     BooleanSupplier wasRight = turns.takeCheck();
 
@@ -252,7 +252,7 @@ class ShardClockTest {
     talk(0, 1);
     talk(0, 2);
     talk(0, 1);
-    ShardTime turns = new ShardTime(clocks[0], loops[0], 0);
+    ShardTime turns = new ShardTime(clocks[0], loops[0], 0, 0);
     assertThat(turns.takeCheck()).isNull();
     turns.handlerRead(turns.offset(), turns.stoodStillAt());
     BooleanSupplier wasRight = turns.takeCheck();

@@ -600,7 +600,7 @@ public final class Nemesis {
     if (!wrongClocks.mayAdd(node)) {
       return false;
     }
-    long[] sizes = {500, 20_000, 600_000, DAY_MILLIS};
+    long[] sizes = {30, 190, 500, 900, 1100, 2200, 20_000, 600_000, DAY_MILLIS};
     long size = sizes[random.nextInt(sizes.length)];
     boolean alreadyWrong = node.clockError() != 0;
     node.setClockError(random.nextBoolean() ? size : -size);
@@ -614,9 +614,28 @@ public final class Nemesis {
       repairs.after(outage, dead::start);
     }
     if (!alreadyWrong) {
-      repairs.after(outage + 4 * duration(), () -> wrongClocks.mend(node));
+      int ownRound = round;
+      repairs.after(outage + 4 * duration(), () -> setClock(node, round == ownRound));
     }
     return true;
+  }
+
+  /**
+   * Sets a clock. Often its node is killed just then, and another clock takes its error at once.
+   */
+  private void setClock(Node node, boolean mayPassOn) {
+    long error = node.clockError();
+    Node next = anyNode();
+    wrongClocks.mend(node);
+    if (mayPassOn && random.nextBoolean() && !next.equals(node) && wrongClocks.mayAdd(node)) {
+      if (node.up() && cluster.healthy() && !suspensions.underWay()) {
+        node.crash();
+        repairs.after(500, node::start);
+      }
+      next.setClockError(error);
+      wrongClocks.add(next);
+      repairs.after(random.nextLong(1, 2000), () -> wrongClocks.mend(next));
+    }
   }
 
   /** Without a peer, nobody can replace the machine's leaders. */
@@ -625,7 +644,7 @@ public final class Nemesis {
     if (shards.isEmpty() || !suspensions.mayAdd(node)) {
       return false;
     }
-    long millis = random.nextLong(2000, 8000);
+    long millis = random.nextBoolean() ? random.nextLong(2000, 8000) : random.nextLong(20, 1200);
     if (random.nextInt(4) > 0) {
       Node peer = peersOf(node, shards.get(random.nextInt(shards.size()))).getFirst();
       peer.crash();
