@@ -197,7 +197,11 @@ final class Node {
     cleanUp.push(backups::close);
     HttpServer.Limits limits =
         HttpServer.Limits.of(http.maxConnections(), config.memory().requests(), http.idleTimeout());
-    Watching watching = new Watching(new Semaphore(limits.watchers()), http.origins());
+    Watching watching =
+        new Watching(
+            new Semaphore(limits.watchers()),
+            http.origins(),
+            () -> clusterMap.agreement().format());
     server =
         new HttpServer(
             httpShares(clientLoops),

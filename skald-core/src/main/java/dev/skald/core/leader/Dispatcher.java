@@ -22,6 +22,7 @@ import dev.skald.core.request.Search;
 import dev.skald.core.saga.SagaEngine;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Table;
+import dev.skald.core.time.ShardTime;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.Reconciliation;
 import dev.skald.core.usercode.StalledWork;
@@ -161,6 +162,7 @@ final class Dispatcher {
       case Request.Inspect inspect ->
           sagas.status(inspect.address(), inspect.waitMillis(), group, answer);
       case Request.Watch watch -> watchers.add(watch, group, answer);
+      case Request.Time time -> answer.accept(time());
       case Request.Signal signal -> answer.accept(signal(signal));
       case Request.OpenEvent open -> answer.accept(events.open(open));
       case Request.CheckOffer check -> answer.accept(events.check(check));
@@ -273,6 +275,16 @@ final class Dispatcher {
 
   private boolean dismiss(Address owner, String id) {
     return sagas.dismiss(owner, id, () -> refused.dismiss(owner, id));
+  }
+
+  private Response time() throws Failure {
+    ShardTime time = context.time;
+    if (!time.certain()) {
+      throw new Failure(ResultCode.BUSY, ShardTime.DOUBT);
+    }
+    time.handlerRead(time.offset(), time.stoodStillAt());
+    return Response.ok(
+        new JsonObject().number("earliest", time.reached()).number("latest", time.now()).toBytes());
   }
 
   private Response call(Request.Invoke call) throws Failure {

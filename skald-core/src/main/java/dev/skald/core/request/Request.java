@@ -469,6 +469,27 @@ public sealed interface Request {
     public void check() {}
   }
 
+  /** Gives {@code {"earliest", "latest"}}, a shard's bounds on the true time. Since format 7. */
+  record Time(int hash) implements Request {
+    @Override
+    public int format() {
+      return Format.V7;
+    }
+
+    @Override
+    public boolean writes() {
+      return false;
+    }
+
+    @Override
+    public boolean isControl() {
+      return false;
+    }
+
+    @Override
+    public void check() {}
+  }
+
   /** Removes an ended saga's input and results, and answers as {@link Inspect} does. */
   record Purge(Address address, String caller) implements Addressed {}
 

@@ -53,7 +53,8 @@ public final class RequestCodec {
     ARM,
     WATCH,
     CHECK_OFFER,
-    SINK_LIST
+    SINK_LIST,
+    TIME
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -95,6 +96,7 @@ public final class RequestCodec {
       }
       case Request.CheckOffer r ->
           r.offer().writeTo(out.u8(Tag.CHECK_OFFER.ordinal()).i32(r.hash()));
+      case Request.Time r -> out.u8(Tag.TIME.ordinal()).i32(r.hash());
       case Request.SettleOffer r ->
           r.offer().writeTo(out.u8(Tag.SETTLE_OFFER.ordinal()).i32(r.hash())).bool(r.taken());
       case Request.Cancel r -> begin(Tag.CANCEL, r, out).string(r.caller()).bool(r.operator());
@@ -175,6 +177,7 @@ public final class RequestCodec {
           new Request.OpenEvent(
               in.string(), in.string(), in.list(Input::string), Itinerary.read(in), in.varint());
       case CHECK_OFFER -> new Request.CheckOffer(in.i32(), Offer.read(in));
+      case TIME -> new Request.Time(in.i32());
       case SETTLE_OFFER -> new Request.SettleOffer(in.i32(), Offer.read(in), in.bool());
       case HOLD, RETIRED -> throw new MalformedException("that request is no longer sent");
       case CANCEL -> new Request.Cancel(Address.read(in), in.string(), in.bool());

@@ -15,7 +15,9 @@ public enum RequestKind {
     if (request instanceof Request.Start) {
       return START;
     }
-    if (request instanceof Request.Inspect || request instanceof Request.Watch) {
+    if (request instanceof Request.Inspect
+        || request instanceof Request.Watch
+        || request instanceof Request.Time) {
       return STATUS;
     }
     return request.isControl() ? CONTROL : CALL;

@@ -45,15 +45,12 @@ public record Guard(TokenFile clients, TokenFile admins, BooleanSupplier removed
     return header.substring(SCHEME.length()).strip();
   }
 
-  /** Whose rights a {@link WatchToken} lends, for that address. */
+  /** Whose rights a {@link WatchToken} lends, for that address, until it expires. */
   Caller issuerOf(String text, Address address) throws Rejection {
     requireCurrent();
     WatchToken token = WatchToken.parse(text);
     if (token == null) {
       throw unauthorized("The parameter token takes only a token from /v1/watch-tokens");
-    }
-    if (token.expiresAt() <= System.currentTimeMillis()) {
-      throw unauthorized("This token has expired");
     }
     for (TokenFile file : List.of(admins, clients)) {
       for (Credential issuer : file.credentials()) {
@@ -75,7 +72,7 @@ public record Guard(TokenFile clients, TokenFile admins, BooleanSupplier removed
     clients.keepFresh();
   }
 
-  private static Rejection unauthorized(String detail) {
+  static Rejection unauthorized(String detail) {
     return new Rejection(Answer.problem(401, detail).with("www-authenticate", "Bearer"));
   }
 }

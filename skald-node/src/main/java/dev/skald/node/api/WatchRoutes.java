@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.OPTIONS;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Bytes;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
@@ -17,6 +18,7 @@ import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that wait for one object or saga to change. Only these are open to browsers. */
 final class WatchRoutes {
@@ -25,6 +27,7 @@ final class WatchRoutes {
   private static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
   private static final Answer FULL =
       Answer.problem(429, "This node has as many watchers as it can hold");
+  private static final Answer EXPIRED = Guard.unauthorized("This token has expired").answer();
   private static final Answer PREFLIGHT =
       new Answer(
           200,
@@ -36,11 +39,13 @@ final class WatchRoutes {
   private final Core core;
   private final Guard guard;
   private final Watching watching;
+  private final TokenClock clock;
 
   WatchRoutes(Core core, Guard guard, Watching watching) {
     this.core = core;
     this.guard = guard;
     this.watching = watching;
+    clock = new TokenClock(core, watching.format());
   }
 
   void addTo(RouteTable routes) {
@@ -48,10 +53,10 @@ final class WatchRoutes {
       routes.add(GET, pattern, Access.WATCH, this::watch);
       routes.add(OPTIONS, pattern, Access.ANYONE, this::preflight);
     }
-    routes.add(POST, "v1/watch-tokens/*/*", Access.STATUS, WatchRoutes::issue);
+    routes.add(POST, "v1/watch-tokens/*/*", Access.STATUS, this::issue);
   }
 
-  private static Action issue(Incoming in) throws Rejection {
+  private Action issue(Incoming in) throws Rejection {
     in.allowOnly("seconds");
     long seconds =
         in.hasParameter("seconds")
@@ -60,9 +65,17 @@ final class WatchRoutes {
     if (seconds < 1 || seconds > MOST_TOKEN_SECONDS) {
       throw new Rejection(400, "seconds must be from 1 to " + MOST_TOKEN_SECONDS);
     }
-    long expiresAt = System.currentTimeMillis() + 1000 * seconds;
-    String token = WatchToken.issue(Guard.bearerOf(in.head), in.address(2), expiresAt).text();
-    return Actions.now(Answer.json(Map.of("token", token, "expiresAt", expiresAt)));
+    String issuer = Guard.bearerOf(in.head);
+    Address key = in.address(2);
+    return (body, done) ->
+        clock.read(
+            key,
+            time -> {
+              long expiresAt = time.earliest() + 1000 * seconds;
+              String token = WatchToken.issue(issuer, key, expiresAt).text();
+              done.accept(Answer.json(Map.of("token", token, "expiresAt", expiresAt)));
+            },
+            done);
   }
 
   private Action preflight(Incoming in) throws Rejection {
@@ -88,12 +101,12 @@ final class WatchRoutes {
   private Action longPoll(Incoming in) throws Rejection {
     String after = in.parameter("after");
     int waitMillis = in.waitMillis();
+    Watch watch = new Watch(in);
     return (body, done) -> {
       if (!watching.places().tryAcquire()) {
         throw new Rejection(forBrowser(in, FULL));
       }
-      ask(
-          in,
+      watch.ask(
           after,
           waitMillis,
           answer -> {
@@ -106,6 +119,7 @@ final class WatchRoutes {
   private Action events(Incoming in) throws Rejection {
     String resumed = in.head.headers().first(LAST_EVENT_ID);
     String from = resumed != null ? resumed : in.parameter("after");
+    Watch watch = new Watch(in);
     return new Streaming(
         sink -> {
           if (!watching.places().tryAcquire()) {
@@ -114,7 +128,7 @@ final class WatchRoutes {
           }
           new EventStream(
                   from,
-                  (after, waitMillis, done) -> ask(in, after, waitMillis, done),
+                  watch::ask,
                   in.hurried,
                   sink,
                   answer -> forBrowser(in, answer),
@@ -124,20 +138,49 @@ final class WatchRoutes {
         refusal -> forBrowser(in, EventStream.refusal(refusal)));
   }
 
-  /** A token that has expired or been revoked during the wait is shown nothing. */
-  private void ask(Incoming in, String after, int waitMillis, Consumer<Answer> done) {
-    core.submit(
-        List.of(new Request.Watch(in.address(2), isSaga(in), after, waitMillis, in.caller.name())),
-        in.hurried,
-        responses -> {
-          try {
-            authorize(in);
-          } catch (Rejection lapsed) {
-            done.accept(lapsed.answer());
-            return;
-          }
-          done.accept(Answer.of(responses.getFirst()));
-        });
+  /** One request's waits. A token that has expired or been revoked during one is shown nothing. */
+  private final class Watch {
+    private final Incoming in;
+    private final @Nullable WatchToken token;
+    private TokenClock.@Nullable Reading time;
+
+    Watch(Incoming in) throws Rejection {
+      this.in = in;
+      token = WatchToken.parse(in.parameter("token"));
+    }
+
+    void ask(String after, int waitMillis, Consumer<Answer> done) {
+      if (token != null && time == null) {
+        clock.read(
+            in.address(2),
+            reading -> {
+              time = reading;
+              ask(after, waitMillis, done);
+            },
+            done);
+      } else if (hasExpired()) {
+        done.accept(EXPIRED);
+      } else {
+        core.submit(
+            List.of(
+                new Request.Watch(in.address(2), isSaga(in), after, waitMillis, in.caller.name())),
+            in.hurried,
+            responses -> done.accept(ifAllowed(Answer.of(responses.getFirst()))));
+      }
+    }
+
+    private boolean hasExpired() {
+      return token != null && time != null && time.mayHaveCome(token.expiresAt());
+    }
+
+    private Answer ifAllowed(Answer answer) {
+      try {
+        authorize(in);
+        return hasExpired() ? EXPIRED : answer;
+      } catch (Rejection lapsed) {
+        return lapsed.answer();
+      }
+    }
   }
 
   private void authorize(Incoming in) throws Rejection {

@@ -10,6 +10,7 @@ import dev.skald.core.request.Response;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.deploy.Agreement;
 import dev.skald.model.deploy.KeptKeys;
+import dev.skald.model.wire.Format;
 import dev.skald.node.TestLoops;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.HttpServer;
@@ -64,6 +65,7 @@ abstract class ApiFixture {
   String namedTokens = "";
 
   volatile boolean removed;
+  volatile int format = Format.oldestWritten();
 
   volatile Supplier<Agreement> agreement = () -> Agreement.INITIAL;
   Webhooks webhooks = new Webhooks(App.named("none"), 0, agreement, Webhooks.TIMEOUT);
@@ -139,7 +141,7 @@ abstract class ApiFixture {
                     () -> topology,
                     guard,
                     webhooks,
-                    new Watching(watchers, List.of(ORIGIN)),
+                    new Watching(watchers, List.of(ORIGIN), () -> format),
                     meters),
             tls,
             limits);

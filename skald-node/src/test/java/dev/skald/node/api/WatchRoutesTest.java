@@ -9,6 +9,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.HttpServer;
 import dev.skald.node.http.Streaming;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who may watch, and what a stream of events says. */
 class WatchRoutesTest extends ApiFixture {
@@ -71,6 +74,33 @@ class WatchRoutesTest extends ApiFixture {
     WatchToken old =
         WatchToken.issue(SHOP, new Address("wallet", "c1"), System.currentTimeMillis());
     assertThat(get(WATCH + "?token=" + old.text()).body()).contains("expired");
+  }
+
+  /** So this node's clock is a day fast, or a day slow. */
+  @ParameterizedTest
+  @ValueSource(longs = {-86_400_000, 86_400_000})
+  void itsLifeIsCountedByItsShardsTime(long shardAhead) throws Exception {
+    format = Format.V7;
+    long issuedAt = System.currentTimeMillis() + shardAhead;
+    shardTimeIs(issuedAt);
+    String token = issue("wallet/c1");
+    assertThat(token).startsWith("watch." + (issuedAt + 900_000) + ".");
+
+    shardTimeIs(issuedAt + 800_000);
+    assertThat(get(WATCH + "?token=" + token).statusCode()).isEqualTo(200);
+
+    shardTimeIs(issuedAt + 900_000);
+    assertThat(get(WATCH + "?token=" + token).statusCode()).isEqualTo(401);
+    assertThat(get(WATCH + "?token=" + token, EVENTS).statusCode()).isEqualTo(401);
+
+    core = request -> Response.problem(ResultCode.BUSY, "the time is in doubt");
+    assertThat(get(WATCH + "?token=" + token).statusCode()).isEqualTo(429);
+    assertThat(ask("POST /v1/watch-tokens/wallet/c1", SHOP, "").status()).isEqualTo(429);
+  }
+
+  private void shardTimeIs(long time) {
+    String bounds = "{\"earliest\":%d,\"latest\":%d}".formatted(time, time);
+    core = request -> ok(request instanceof Request.Time ? bounds : "{\"version\":\"a\"}");
   }
 
   @Test
