@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is refused when there is too much work, and what is not. */
 class AdmissionTest {
@@ -165,8 +166,10 @@ class AdmissionTest {
     assertThat(polls.refusedShare(period)).isZero();
   }
 
-  @Test
-  void aCustomerWhoFloodsOneShardThroughOthersGetsFewWhoNeedItRefused() {
+  /** After one second the shard is first found to be behind, as it is by each new leader. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aCustomerWhoFloodsOneShardThroughOthersGetsFewWhoNeedItRefused(int secondsBefore) {
     Saga<Pest.Poke, Void> saga =
         Saga.of(
             "poke",
@@ -177,7 +180,7 @@ class AdmissionTest {
     Shop.Stream flood = pokesThroughOtherShards(shop, () -> greedy).rate(1000);
     Shop.Stream others =
         pokesThroughOtherShards(shop, () -> shop.keyWhere("pest", shard -> shard == 0)).rate(50);
-    shop.run(4);
+    shop.run(secondsBefore);
     Period period = shop.run(3);
     shop.run(1);
 
