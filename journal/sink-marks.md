@@ -43,6 +43,9 @@ So the change is granted for the whole sink at once: every partition's settled m
 
 Settled is not committed, since a worker can die between the two. So that place is stored as the partition's floor, and records below it are passed over. That also makes a rewind across a change harmless, which the manual used to forbid.
 
+We first asked this of every change. `renamed-handler-repeats-records` still passed, but with a refusal that nobody could have mended: the deploy had removed the old handler.
+An object knows a record again under any handler, so a change of handlers alone needs only the leave.
+
 ## What remains
 
 - A sink whose topic was made again keeps the old topic's furthest offset, and can't be changed until it passes that. A new name mends it.

@@ -1,6 +1,5 @@
 package dev.skald.kafka;
 
-import dev.skald.kafka.SinkNotes.Note;
 import dev.skald.model.wire.SinkMarks;
 import dev.skald.model.wire.SinkMarks.Mark;
 import java.util.HashMap;
@@ -10,9 +9,9 @@ import java.util.concurrent.ExecutionException;
 
 /**
  * Keeps a record from being applied under two sets of settings, which could make two calls of it. A
- * change needs the operator's leave, and is granted only if every record below the furthest one
- * applied is settled. That place becomes the partition's floor, and records below it are passed
- * over from then on.
+ * change needs the operator's leave. Unless it is only of handlers, it is granted only if every
+ * record below the furthest one applied is settled. That place becomes the partition's floor, and
+ * records below it are passed over from then on.
  */
 record SettingsChange(SinkConfig config, SinkNotes notes, ShardLists shards) {
   private static final String NEVER = "never changed";
@@ -24,15 +23,17 @@ record SettingsChange(SinkConfig config, SinkNotes notes, ShardLists shards) {
     // A note that holds no digest was made after a loss, for a sink that had none.
     if (!last.equals(digest) && SinkConfig.isDigest(last)) {
       requireLeave(last + ":" + digest);
-      raiseFloors();
+      // An object knows a record again under any handler, and a deploy may have removed the old
+      // one.
+      if (!notes.destination().read("unknown").equals(config.destination())) {
+        raiseFloors();
+      }
     }
     if (!last.equals(digest)) {
       notes.settings().write(digest);
     }
-    Note applied = notes.appliedList();
-    if (!applied.read(config.appliedList()).equals(config.appliedList())) {
-      applied.write(config.appliedList());
-    }
+    notes.destination().keep(config.destination());
+    notes.appliedList().keep(config.appliedList());
     return notes.change().read(NEVER).equals(NEVER) ? Map.of() : shards.onFirstShard(floorsList());
   }
 

@@ -168,6 +168,17 @@ final class SinkConfig extends ClusterConfig {
 
   /** Of the settings that decide what a record becomes. It is stored, so it must never change. */
   String digest() {
+    return digestOf(mapping());
+  }
+
+  /** The same for those that decide which object or saga a record goes to. */
+  String destination() {
+    Map<String, String> mapping = mapping();
+    mapping.remove(HANDLER);
+    return digestOf(mapping);
+  }
+
+  private Map<String, String> mapping() {
     Map<String, String> mapping = new TreeMap<>();
     originals()
         .forEach(
@@ -177,7 +188,7 @@ final class SinkConfig extends ClusterConfig {
                 mapping.put(key, text);
               }
             });
-    return digestOf(mapping);
+    return mapping;
   }
 
   static String digestOf(Object value) {

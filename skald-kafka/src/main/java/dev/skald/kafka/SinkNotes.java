@@ -24,6 +24,13 @@ record SinkNotes(Transport transport, String sink) {
       return transport.send(call).get().required("history").asString();
     }
 
+    /** As {@link #write}, but it only reads if the note has that text. */
+    void keep(String text) throws ExecutionException, InterruptedException {
+      if (!read(text).equals(text)) {
+        write(text);
+      }
+    }
+
     void write(String text) throws ExecutionException, InterruptedException {
       HttpCall call = HttpCall.of("POST", "v1", "admin", "sinks", name, "reset");
       transport.send(call.query("history", text)).get();
@@ -38,6 +45,11 @@ record SinkNotes(Transport transport, String sink) {
   /** The digest of the settings that decide what a record becomes. */
   Note settings() {
     return about("settings");
+  }
+
+  /** The same without its handlers. */
+  Note destination() {
+    return about("destination");
   }
 
   /** The name of the list in which shards mark what they have applied under those settings. */

@@ -586,6 +586,20 @@ class PipelineTest extends EmbeddedNode {
   }
 
   @Test
+  void aChangeOfHandlersAloneNeedNotWaitForThat() throws Exception {
+    List<SinkRecord> records =
+        List.of(record(0, now, "unready", "{"), record(1, now, "ready", Tape.append(0)));
+    try (Pipeline behind = pipeline()) {
+      records.forEach(behind::add);
+      eventually(
+          "the later record", () -> behind.awaitRoom(Duration.ZERO) && tape("ready").length() == 1);
+    }
+
+    assertThat(replay(records, allowed(settings("skald.handler=add")))).hasSize(1);
+    assertThat(tape("ready")).isEqualTo(new Tape(1, 0));
+  }
+
+  @Test
   void aChangePassesOverNoRecordOfATopicThatWasMadeAgain() {
     replay(appends("remade", 0));
     replay(
