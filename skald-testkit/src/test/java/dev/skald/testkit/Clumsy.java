@@ -78,7 +78,7 @@ record Clumsy(Map<String, Integer> tags) {
                 Recurrence.cron("1,".repeat(2000) + "1 * * * *", ZoneOffset.UTC),
                 new Fail(""));
         case WIDE_NAMES -> {
-          for (int i = 0; i < 3000; i++) {
+          for (int i = 0; i < 9000; i++) {
             turn.schedule("語".repeat(160) + i, Instant.parse("2100-01-01T00:00:00Z"), new Fail(""));
           }
         }
