@@ -24,6 +24,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Timeline;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,6 +49,8 @@ import java.util.stream.Stream;
 final class Market {
   private static final long PATIENCE_MILLIS = 10_000;
   private static final String DEBITS = "/v1/debits";
+  private static final URI SECOND_ADDRESS =
+      URI.create("https://" + Provider.ADDRESS.getHost() + ":8443");
 
   /** What becomes of a sale's charge. */
   enum Card {
@@ -57,7 +60,9 @@ final class Market {
     /** The provider answers 429, with an hour's {@code Retry-After}. */
     THROTTLED,
     /** The charge is made, and the saga then waits to be cancelled. */
-    RETURNED
+    RETURNED,
+    /** The charge goes to another port of the provider. */
+    ABROAD
   }
 
   record Sale(Card card) {}
@@ -84,7 +89,8 @@ final class Market {
         if (card == Card.BUGGY) {
           throw new IllegalStateException("a bug");
         }
-        return Http.post(Provider.ADDRESS.resolve("/v1/charges"), this);
+        URI address = card == Card.ABROAD ? SECOND_ADDRESS : Provider.ADDRESS;
+        return Http.post(address.resolve("/v1/charges"), this);
       }
 
       @Override
@@ -144,6 +150,7 @@ final class Market {
   double rate;
   long latencyMillis = 50;
   double failingShare;
+  int failingStatus = 500;
 
   /** One call in seven takes this long instead, unless it is 0. */
   long tailMillis;
@@ -417,7 +424,9 @@ final class Market {
         () -> {
           keysInProgress.remove(key);
           answer.complete(
-              fails ? FakeResponse.status(500) : FakeResponse.json(200, Map.of("id", key)));
+              fails
+                  ? FakeResponse.status(failingStatus)
+                  : FakeResponse.json(200, Map.of("id", key)));
         });
     return answer;
   }

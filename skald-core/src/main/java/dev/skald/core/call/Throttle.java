@@ -62,7 +62,7 @@ final class Throttle {
 
   final ServiceQueue calls;
 
-  /** Only for a service with declared limits. */
+  /** Only for a service with declared limits. One in flight bounds no rate, so the pace stays. */
   final @Nullable Permits permits;
 
   final Pacer pacer;
@@ -139,7 +139,7 @@ final class Throttle {
     long now = context.loop.millis();
     double share = context.shard.share();
     pacer =
-        permits != null
+        perSecond > 0
             ? Pacer.idle(share, now)
             : new Pacer(
                 context.env.paces().of(service, now),

@@ -67,7 +67,7 @@ public final class Pacer {
     }
   }
 
-  /** For a service whose declared limit takes the place of pacing. It never learns a rate. */
+  /** For a service that declares its own ceiling, as a rate. It never learns one. */
   public static Pacer idle(double share, long now) {
     Pacer pacer = new Pacer(new ServicePace(0, now), State.NONE, 0, share, now);
     pacer.close();
