@@ -271,6 +271,12 @@ def test_another_plans_result_is_never_misread_and_hides_no_status(client, nodes
     assert client.do("inspect") == "completed"
 
 
+def test_a_result_that_the_node_could_not_give_is_not_null(client, nodes):
+    nodes.will(Reply(200, {"status": "completed", "error": "it has a migration"}))
+    assert client.do("result") in ("invalid", "unreadable")
+    assert client.do("inspect") == "completed"
+
+
 def test_a_status_shows_its_family_and_its_rounds(client, nodes):
     fields = {"decided": True, "parent": "order/1", "childrenLeft": 2, "refusal": "no", "nextRoundAt": 1900000000000}
     nodes.will(Reply(200, {"status": "running"} | fields))

@@ -47,6 +47,8 @@ export interface SagaStatus {
   results?: Record<string, Json>;
   /** True once an operator has removed its result and its reason. */
   purged?: boolean;
+  /** Why a row of an index or a feed lacks the result that its saga completed with. */
+  error?: string;
   /** Changes with the migrations and custom JSON forms of `result`. */
   typeHash?: string;
   /** The same, for each of `results`. */
@@ -329,10 +331,11 @@ export class Client {
   }
 }
 
-/** The result of a completed saga. It throws for any other, or if the result was purged. */
+/** The result of a completed saga. It throws for any other, or if the result is purged or has an `error`. */
 export function resultOf<R>({ $shape, $hash }: Saga<never, R>, status: SagaStatus): R {
   if (status.status !== "completed") throw new RangeError(`The saga has no result: it is ${status.status}`);
   if (status.purged) throw new RangeError("The saga completed, but its result has been purged");
+  if (status.error) throw new RangeError(`The saga completed, but its result can't be given: ${status.error}`);
   const hash = status.typeHash ?? "";
   return typed(parse(stringify(status.result)), hash, { $shape, $hash: $hash ?? hash }) as R;
 }

@@ -25,6 +25,7 @@ class SagaStatus(msgspec.Struct, frozen=True, rename="camel", repr_omit_defaults
         awaiting: The signal that it waits for, if its plan publishes results.
         results: What its plan has published so far.
         purged: True once an operator has removed its result and its reason.
+        error: Why a row of an index or a feed lacks the result that its saga completed with.
         type_hash: Changes with the migrations and custom JSON forms of the result.
         type_hashes: The same, for each published result.
     """
@@ -44,6 +45,7 @@ class SagaStatus(msgspec.Struct, frozen=True, rename="camel", repr_omit_defaults
     purged: bool = False
     type_hash: str = ""
     type_hashes: dict[str, str] = msgspec.field(default_factory=dict)
+    error: str | None = None
 
     @property
     def ended(self) -> bool:
@@ -51,11 +53,13 @@ class SagaStatus(msgspec.Struct, frozen=True, rename="camel", repr_omit_defaults
         return self.status in ("completed", "compensated")
 
     def result_of(self, saga: Saga[Any, T]) -> T:
-        """The result of a completed saga. Raises ValueError for any other, or if the result was purged."""
+        """The result of a completed saga. Raises ValueError for any other, or if it is purged or has an `error`."""
         if self.status != "completed":
             raise ValueError(f"The saga has no result: it is {self.status}")
         if self.purged:
             raise ValueError("The saga completed, but its result has been purged")
+        if self.error is not None:
+            raise ValueError(f"The saga completed, but its result can't be given: {self.error}")
         return cast(T, typed(self.result, self.type_hash, saga._form, saga._type_hash))
 
 

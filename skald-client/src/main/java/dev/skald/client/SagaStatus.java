@@ -21,6 +21,7 @@ import tools.jackson.databind.JsonNode;
  * @param childrenLeft how many of its children it is waiting for
  * @param refusal why its step's last round was refused, while it waits for the next
  * @param nextRoundAt when that is due
+ * @param error why a row of an index or a feed lacks the result that its saga completed with
  * @param types what it needs to read the results
  */
 public record SagaStatus(
@@ -37,6 +38,7 @@ public record SagaStatus(
     int childrenLeft,
     Optional<String> refusal,
     Optional<Instant> nextRoundAt,
+    Optional<String> error,
     Types types) {
 
   /** The last two are final, and mean that every effect or undo is visible. */
@@ -99,6 +101,7 @@ public record SagaStatus(
         json.path("childrenLeft").asInt(0),
         text(json.path("refusal")),
         json.optional("nextRoundAt").map(millis -> Instant.ofEpochMilli(millis.asLong(0))),
+        text(json.path("error")),
         new Types(own, json));
   }
 
@@ -106,7 +109,10 @@ public record SagaStatus(
     return phase == Phase.COMPLETED || phase == Phase.COMPENSATED;
   }
 
-  /** The result of a completed saga. Throws IllegalStateException for any other, or if purged. */
+  /**
+   * The result of a completed saga. Throws IllegalStateException for any other, or if the result is
+   * purged or has an {@link #error}.
+   */
   public <R> R result(Class<R> type) {
     if (phase != Phase.COMPLETED) {
       throw new IllegalStateException(
@@ -114,6 +120,10 @@ public record SagaStatus(
     }
     if (purged) {
       throw new IllegalStateException("The saga completed, but its result has been purged");
+    }
+    if (error.isPresent()) {
+      throw new IllegalStateException(
+          "The saga completed, but its result can't be given: " + error.get());
     }
     return types.own.readValue(resultJson, types.ofResult, type);
   }

@@ -57,6 +57,16 @@ class OtherBuildsTest {
   }
 
   @Test
+  void aResultThatTheNodeCouldNotGiveIsNotNull() {
+    byte[] row = Json.write(Map.of("status", "completed", "error", "it has a migration"));
+    SagaStatus status = SagaStatus.read(Json.tree(row), false, TYPES);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> status.result(Receipt.class))
+        .withMessageContaining("it has a migration");
+  }
+
+  @Test
   void aRenamedOrRemovedFieldIsNotReadAsZero() {
     record Renamed(long euros, String currency) {}
     record Removed(String currency) {}
