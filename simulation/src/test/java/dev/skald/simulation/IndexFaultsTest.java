@@ -15,6 +15,7 @@ import dev.skald.core.index.Totals;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
+import dev.skald.core.request.Search;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
@@ -409,6 +410,67 @@ class IndexFaultsTest {
     for (Table table : EnumSet.range(Table.INDEX_ENTRY, Table.INDEX_TIMER)) {
       assertThat(FinalState.count(cluster, table)).as(table.name()).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aCountFollowsAScanThroughPurgesAndChangesOfRetention(long seed) {
+    Saga<String, String> saga =
+        Saga.of(
+            "wait",
+            String.class,
+            plan -> plan.awaitSignal("go", String.class, Duration.ofSeconds(1)));
+    App app = PLAIN.saga(saga).index(Index.of(saga, "it").by("status").counting());
+    start(app, 3, seed);
+    Nemesis nemesis =
+        new Nemesis(cluster, EnumSet.of(Fault.BAD_NETWORK, Fault.PARTITION, Fault.SPLIT), 4000);
+    nemesis.start();
+    for (int round = 0; round < 8; round++) {
+      Settings settings = new Settings(Duration.ofSeconds(random.nextInt(10, 60)), 8 << 10, 64);
+      for (Node node : cluster.nodes()) {
+        node.crash();
+        node.configure(settings);
+        node.start();
+      }
+      for (int i = 0; i < 10; i++) {
+        client.persist(Request.start("wait", round + "-" + i, Json.write("ada"), 0));
+        Address any = new Address("wait", round + "-" + random.nextInt(i + 1));
+        cluster.ask(cluster.node(0), new Request.Purge(any, "")); // It may still be running.
+        cluster.time().runFor(random.nextInt(500, 2500));
+      }
+    }
+    nemesis.heal();
+    assertThat(cluster.time().runUntil(() -> client.idle() && cluster.healthy(), 120_000)).isTrue();
+    cluster.time().runFor(5000);
+
+    for (int left = 1; left > 0; ) {
+      int before = compensated();
+      cluster.time().runFor(1000);
+      long count = countOfCompensated(new Catalog(app));
+      left = compensated();
+      assertThat(count).isBetween((long) left, (long) before);
+    }
+  }
+
+  private int compensated() {
+    Search search = new Search.Sagas("wait", "", "compensated", Long.MIN_VALUE, Long.MAX_VALUE);
+    return cluster.topology().shards().stream()
+        .mapToInt(
+            shard ->
+                client.askOk(new Request.Find(shard.id(), search, "", 1000)).path("sagas").size())
+        .sum();
+  }
+
+  private long countOfCompensated(Catalog catalog) {
+    List<Response> answer = new ArrayList<>();
+    Totals.run(
+        catalog,
+        "wait",
+        "it",
+        List.of("compensated"),
+        (requests, done) -> done.accept(client.ask(requests)),
+        answer::add);
+    return Json.tree(answer.getFirst().body()).path("count").asLong(-1);
   }
 
   private void paint(int cards) {

@@ -47,6 +47,7 @@ public final class FinalState {
       EnumSet.of(
           Table.META,
           Table.JOURNAL,
+          Table.JOURNAL_BRIDGE,
           Table.CLIENT_KEY,
           Table.SAGA,
           Table.OBJECT,

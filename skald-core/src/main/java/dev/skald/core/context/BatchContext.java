@@ -203,7 +203,7 @@ public sealed class BatchContext permits TurnContext {
   }
 
   /** Whether the retention may have been raised without this node's having heard of it. */
-  protected boolean mayHaveMissedRaise() {
+  public boolean mayHaveMissedRaise() {
     return false;
   }
 
@@ -217,10 +217,44 @@ public sealed class BatchContext permits TurnContext {
     retention = retention.adopt(rows, retentionMillis(), now());
   }
 
-  /** Whether a client's key or a saga that was given that {@link #expiry} is forgotten. */
+  /**
+   * Whether a client's key or a saga that was given that {@link #expiry} is forgotten. If so, that
+   * is recorded, so that no later raise of the retention brings it back.
+   */
   public boolean hasExpired(long expiry) {
-    long keptFrom = retention.keepsFrom(retentionMillis(), passed());
-    return expiry < keptFrom && expiry < gapKeeper.gaps().keepsFrom(keptFrom);
+    if (expiry > passed()) {
+      return false;
+    }
+    long keptFrom = keptFrom(passed());
+    if (expiry < keptFrom && !mayHaveMissedRaise()) {
+      retention = retention.forget(rows, expiry, keptFrom);
+    }
+    return expiry < keptFrom;
+  }
+
+  /** The first time still to come at which that expiry counts, unless it is extended further. */
+  public long forgetsAt(long expiry) {
+    long first = Math.max(expiry, passed()) + 1;
+    long kept = first - 1;
+    long gone = first;
+    while (expiry >= keptFrom(gone)) {
+      kept = gone;
+      gone += gone - first + 1;
+    }
+    while (gone - kept > 1) {
+      long middle = (kept + gone) >>> 1;
+      if (expiry < keptFrom(middle)) {
+        gone = middle;
+      } else {
+        kept = middle;
+      }
+    }
+    return gone;
+  }
+
+  /** The earliest expiry that is still kept once that time has passed. */
+  private long keptFrom(long time) {
+    return gapKeeper.gaps().keepsFrom(retention.keepsFrom(retentionMillis(), time));
   }
 
   /** Starts reading the rows that some work will need, if they may have to come from the disk. */

@@ -42,7 +42,7 @@ public final class Context extends TurnContext {
   }
 
   @Override
-  protected boolean mayHaveMissedRaise() {
+  public boolean mayHaveMissedRaise() {
     return !env.clusterMap().agreementIsCurrent(new Moment(loop.millis(), loop.wallMillis()));
   }
 }

@@ -124,15 +124,12 @@ public final class Postings {
     return false;
   }
 
-  /** A saga outlives its expiry if the retention has been raised since it ended. */
+  /** A saga outlives its expiry after a raise of the retention, or if it ended in a gap. */
   private long dueTime(long expiresAt) {
     if (expiresAt == Owners.NEVER) {
       return expiresAt;
     }
-    return 1
-        + (expiresAt >= context.passed()
-            ? expiresAt
-            : context.passed() + context.retentionMillis() / 4);
+    return expiresAt >= context.passed() ? expiresAt + 1 : context.forgetsAt(expiresAt);
   }
 
   /** The owner has changed, and can't be read. Its type's indexes don't answer until it can. */
@@ -212,9 +209,10 @@ public final class Postings {
             term.hashFor(owner), term, place, present, fill.history(), deletedAt, amount));
   }
 
+  /** Entries can't be brought back, so none expires while the retention may have been raised. */
   @Nullable Address firstDue() {
     Key timer = timers.firstDue(context.passed());
-    return timer == null ? null : Address.read(timers.rest(timer));
+    return timer == null || context.mayHaveMissedRaise() ? null : Address.read(timers.rest(timer));
   }
 
   private Key timerOf(Address owner, Posted posted) {

@@ -10,6 +10,7 @@ import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.MalformedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,12 +51,25 @@ public final class Journal {
   private final BatchContext context;
   private final List<Block> open = new ArrayList<>();
   private final PageCursors cursors;
+  private final Redactor redactor;
   final Provenance provenance;
+  final Bridges bridges;
 
   public Journal(BatchContext context) {
     this.context = context;
     cursors = new PageCursors(context);
     provenance = new Provenance(context);
+    bridges = new Bridges(context.rows);
+    redactor = new Redactor(context, this);
+  }
+
+  public Redactor redactor() {
+    return redactor;
+  }
+
+  /** Call it when an object is deleted, so that its next journal does not lead to this one. */
+  public void end(Address object) {
+    bridges.of(object).forEach(target -> bridges.remove(object, target));
   }
 
   /** Adds a saga's entry after {@code head}, and returns the new head for the saga's row. */
@@ -83,6 +97,12 @@ public final class Journal {
     Head appended = block.append(owner, inFeed, head, context.time.date(), entry, sealedState);
     block.keepUntil(context.now() + 1000L * block.retentionSeconds);
     context.rows.put(block.key, block);
+    if (appended.retentionSeconds() < head.retentionSeconds()) {
+      if (context.rows.writes(Format.V7)) {
+        bridges.add(owner, head);
+      }
+      redactor.reviewAt(owner, head, block.expiry());
+    }
     return appended;
   }
 
@@ -126,7 +146,7 @@ public final class Journal {
         if (stored != null) {
           entries.add(stored.describe(new JsonObject()));
         }
-        at = stored == null ? Head.NONE : stored.previous();
+        at = reader.before(at, stored);
       }
       byte[] next =
           at.number() == 0
@@ -154,7 +174,7 @@ public final class Journal {
 
   /** Finds the place of a cursor that this shard has not signed, by walking the journal. */
   private Head confirm(Address owner, Head head, long began, Head wanted) throws Failure {
-    if (head.equals(wanted)) {
+    if (head.equals(wanted) || bridges.of(owner).contains(wanted)) {
       return wanted;
     }
     StoredEntry next =
@@ -162,10 +182,12 @@ public final class Journal {
             new Search(owner, List.of(began, wanted)),
             head,
             stored -> stored.previous().number() <= wanted.number());
-    if (next != null && !next.previous().equals(wanted)) {
+    if (next == null || next.previous().number() < wanted.number()) {
+      return bridges.past(owner, wanted.number());
+    } else if (!next.previous().equals(wanted)) {
       throw new MalformedException("no entry of this journal is there");
     }
-    return next == null ? Head.NONE : wanted;
+    return wanted;
   }
 
   /**
@@ -194,11 +216,11 @@ public final class Journal {
             ResultCode.UNKNOWN, "the journal is still being searched; repeat the request");
       }
       StoredEntry stored = reader.read(at);
-      if (stored == null || wanted.test(stored)) {
+      if (stored != null && wanted.test(stored)) {
         found = stored;
         break;
       }
-      at = stored.previous();
+      at = reader.before(at, stored);
     }
     if (resumed) {
       bookmarks.putFirst(search, new Bookmark(at, Long.MIN_VALUE));
@@ -225,6 +247,11 @@ public final class Journal {
 
     Reader(Address owner) {
       this.owner = owner;
+    }
+
+    /** The next place to read, given what was read at this one. */
+    Head before(Head at, @Nullable StoredEntry stored) {
+      return stored == null ? bridges.past(owner, at.number()) : stored.previous();
     }
 
     /** Null if the entry has expired. */

@@ -7,6 +7,7 @@ import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Input;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,13 @@ public final class Redactor {
   /** Each key ends in an owner, and the newest of its entries that is still to be blanked. */
   private final DueQueue queue;
 
-  public Redactor(BatchContext context, Journal journal) {
+  /**
+   * Until when an owner may still be read or purged, or 0 if it is a saga that has gone. The end of
+   * time for an object, whose entries are never blanked.
+   */
+  public ToLongFunction<Address> keptUntil = owner -> Long.MAX_VALUE;
+
+  Redactor(BatchContext context, Journal journal) {
     this.context = context;
     this.journal = journal;
     queue = context.newQueue(Table.REDACTION.key());
@@ -35,21 +42,37 @@ public final class Redactor {
   /** Has the entries from {@code head} back to the first blanked. */
   public void add(Address owner, Head head) {
     add(owner, head, 0);
+    for (Head target : journal.bridges.of(owner)) {
+      add(owner, target, 0);
+      journal.bridges.remove(owner, target);
+    }
   }
 
   /** The same for one of very many journals. Each block is then rewritten once for them all. */
   public void addInBulk(Address owner, Head head) {
-
     add(owner, head, LAST_RANK - head.batch());
   }
 
   /**
-   * Notes that {@code next} has been appended to {@code head}. If it has a shorter retention, the
-   * older entries outlast the only way to reach them, so they are blanked when that is lost.
+   * Notes an entry that outlasts the one after it, which expires at that time. Its bridge goes when
+   * it expires itself. A saga's is blanked sooner if no purge can reach it any more.
    */
-  public void appended(Address owner, Head head, Head next) {
-    if (next.retentionSeconds() < head.retentionSeconds()) {
-      add(owner, head, context.now() + 1000L * next.retentionSeconds());
+  void reviewAt(Address owner, Head outlasting, long time) {
+    add(owner, outlasting, time);
+  }
+
+  private void review(Address owner, Head head) {
+    Block block = journal.load(head.retentionSeconds(), head.batch());
+    if (block == null || block.expiry() <= context.passed()) {
+      journal.bridges.remove(owner, head);
+      return;
+    }
+    long kept = keptUntil.applyAsLong(owner);
+    if (kept == Long.MAX_VALUE || (kept != 0 && journal.bridges.of(owner).contains(head))) {
+      add(owner, head, Math.min(kept, block.expiry()));
+    } else {
+      journal.bridges.remove(owner, head);
+      addInBulk(owner, head);
     }
   }
 
@@ -80,11 +103,13 @@ public final class Redactor {
       Input in = queue.rest(next);
       Address owner = Address.read(in);
       queue.remove(next);
-      Head previous = journal.blank(Head.read(in));
+      Head head = Head.read(in);
       if (queue.due(next) == 0) {
-        add(owner, previous);
+        add(owner, journal.blank(head), 0);
+      } else if (queue.due(next) <= LAST_RANK) {
+        addInBulk(owner, journal.blank(head));
       } else {
-        addInBulk(owner, previous);
+        review(owner, head);
       }
     }
   }

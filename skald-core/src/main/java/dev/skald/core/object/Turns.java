@@ -254,6 +254,7 @@ final class Turns {
       purger.add(object);
       object.state = Bytes.EMPTY;
       object.journal = Head.NONE;
+      journal.end(object.address);
       object.life = 0;
       object.feedKey = Bytes.EMPTY;
     } else {

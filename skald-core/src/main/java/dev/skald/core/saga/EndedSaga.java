@@ -66,6 +66,7 @@ final class EndedSaga extends SagaRow {
   /** Removes all but what tells a repeat from a new start. */
   void purge() {
     purged = true;
+    keptInput = null;
     reason = "";
     result = SagaResult.NONE;
     journal = Head.NONE;

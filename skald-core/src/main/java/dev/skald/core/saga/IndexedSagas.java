@@ -1,7 +1,5 @@
 package dev.skald.core.saga;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.index.Owners;
 import dev.skald.core.index.Postings;
@@ -19,18 +17,16 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Works out sagas' terms, and posts them as the sagas go on. */
 final class IndexedSagas implements Owners {
   private static final int MOST_REMEMBERED = 1024;
+  private static final List<String> NO_SIGNAL = List.of("");
 
   /**
    * The fields with which some running sagas were last posted. Reading a large input again at each
@@ -43,8 +39,7 @@ final class IndexedSagas implements Owners {
   private final Planner planner;
   private final SagaRepeats repeats;
   private final Postings postings;
-  private final Function<SagaRow, String> stepOf;
-  private final Function<SagaRow, JsonObject> describe;
+  private final SagaViews views;
 
   IndexedSagas(
       TurnContext context,
@@ -52,15 +47,13 @@ final class IndexedSagas implements Owners {
       Planner planner,
       SagaRepeats repeats,
       Postings postings,
-      Function<SagaRow, String> stepOf,
-      Function<SagaRow, JsonObject> describe) {
+      SagaViews views) {
     this.context = context;
     this.store = store;
     this.planner = planner;
     this.repeats = repeats;
     this.postings = postings;
-    this.stepOf = stepOf;
-    this.describe = describe;
+    this.views = views;
   }
 
   /** Hears of a saga that may have changed, or that has ended but still has its input. */
@@ -70,7 +63,7 @@ final class IndexedSagas implements Owners {
     }
     try {
       List<SagaFields<String>> before = posted.remove(saga.address);
-      List<SagaFields<String>> phase = fieldsOf(saga.current(), awaited(saga, planOf(saga)));
+      List<SagaFields<String>> phase = fieldsOf(saga.current(), awaited(saga.current()));
       if (!phase.equals(before)) {
         post(saga);
       }
@@ -86,7 +79,7 @@ final class IndexedSagas implements Owners {
   }
 
   private void post(RunningSaga saga) throws Failure {
-    if (saga.current() instanceof EndedSaga ended) {
+    if (saga.current() instanceof EndedSaga ended && readsInput(saga.address)) {
       keepInput(ended, planOf(saga), store.origin(saga).input());
     }
     postings.set(saga.address, file(saga), saga.ended() ? context.expiry() : NEVER);
@@ -94,19 +87,16 @@ final class IndexedSagas implements Owners {
 
   /** Gives whether the ended saga's row has changed. */
   private boolean keepInput(EndedSaga saga, SagaModel plan, byte[] input) {
-    if ((saga.keptInput != null && saga.keptInput.isTakenBy(plan))
-        || context.catalog.indexesOf(saga.address.type()).stream()
-            .noneMatch(IndexModel::readsInput)) {
+    if (saga.keptInput != null && saga.keptInput.isTakenBy(plan)) {
       return false;
     }
     saga.keptInput = KeptInput.of(plan, input);
     return true;
   }
 
-  /** The caller saves the row. */
+  /** It leaves the indexes that read its input, and stays in the others. */
   void purged(EndedSaga saga) {
-    saga.keptInput = null;
-    postings.set(saga.address, List.of(), NEVER);
+    postings.set(saga.address, fileWithoutInput(saga, NO_SIGNAL), saga.expiresAt);
   }
 
   @Override
@@ -114,25 +104,46 @@ final class IndexedSagas implements Owners {
     posted.remove(owner);
     return switch (isIndexed(owner) ? store.load(owner) : null) {
       case null -> Owners.Reading.NOTHING;
-      case RunningSaga running -> new Owners.Reading(file(running), NEVER);
-      case EndedSaga ended -> ended.purged ? Owners.Reading.NOTHING : readTerms(ended);
+      case RunningSaga running -> readTerms(running);
+      case EndedSaga ended -> readTerms(ended);
     };
   }
 
+  private Owners.Reading readTerms(RunningSaga saga) throws Failure {
+    return planner.planOf(saga) != null
+        ? new Owners.Reading(file(saga), NEVER)
+        : new Owners.Reading(fileWithoutInput(saga, awaited(saga)), NEVER, onInput(saga.address));
+  }
+
   private Owners.Reading readTerms(EndedSaga saga) throws Failure {
-    Map<Boolean, List<IndexModel>> byInput =
-        context.catalog.indexesOf(saga.address.type()).stream()
-            .collect(Collectors.partitioningBy(IndexModel::readsInput));
-    List<IndexModel> needInput = requireNonNull(byInput.get(true));
+    List<IndexModel> needInput = saga.purged ? List.of() : onInput(saga.address);
     Filing filing = needInput.isEmpty() ? null : fileByInput(saga);
     if (filing != null) {
       return new Owners.Reading(filing, saga.expiresAt);
     }
-    var withoutInput = fieldsOf(saga, List.of("")).getFirst();
-    return new Owners.Reading(
-        new Filing(IndexModel.termsOf(requireNonNull(byInput.get(false)), withoutInput), List.of()),
-        saga.expiresAt,
-        needInput);
+    return new Owners.Reading(fileWithoutInput(saga, NO_SIGNAL), saga.expiresAt, needInput);
+  }
+
+  private List<IndexModel> onInput(Address saga) {
+    return context.catalog.indexesOf(saga.type()).stream().filter(IndexModel::readsInput).toList();
+  }
+
+  private boolean readsInput(Address saga) {
+    return context.catalog.indexesOf(saga.type()).stream().anyMatch(IndexModel::readsInput);
+  }
+
+  /** Its terms in the indexes that don't read its input. */
+  private Filing fileWithoutInput(SagaRow saga, List<String> signals) {
+    List<IndexModel> indexes =
+        context.catalog.indexesOf(saga.address.type()).stream()
+            .filter(index -> !index.readsInput())
+            .toList();
+    return new Filing(
+        fieldsOf(saga, signals).stream()
+            .flatMap(fields -> IndexModel.termsOf(indexes, fields).stream())
+            .distinct()
+            .toList(),
+        List.of());
   }
 
   /** An ended saga's terms, or null if its input has gone or this build can't read it. */
@@ -184,6 +195,17 @@ final class IndexedSagas implements Owners {
     }
   }
 
+  /** A saga can be undone without its plan, but only that can read its input for an index. */
+  void planNeeded(RunningSaga saga, Consumer<String> needed) {
+    Set<String> staying = context.agreement().staying();
+    String type = saga.address.type();
+    if (saga.status == SagaRow.Status.COMPENSATING
+        && staying != null
+        && staying.contains(Parts.indexOnInput(type))) {
+      needed.accept(Parts.plan(type, saga.terms.version(), saga.terms.shape()));
+    }
+  }
+
   /** Whether the announced build indexes the input, with neither that version nor its class. */
   private boolean losesReader(SagaModel plan, int version) {
     Set<String> staying = context.agreement().staying();
@@ -197,7 +219,7 @@ final class IndexedSagas implements Owners {
   @Override
   public @Nullable JsonObject rowOf(Address owner, boolean withState) {
     SagaRow saga = store.load(owner);
-    return saga == null ? null : describe.apply(saga);
+    return saga == null ? null : views.rowOf(saga);
   }
 
   private boolean isIndexed(Address saga) {
@@ -213,13 +235,15 @@ final class IndexedSagas implements Owners {
   }
 
   private Filing file(RunningSaga saga) throws Failure {
-    return file(saga.current(), planOf(saga), store.origin(saga).input());
+    return readsInput(saga.address)
+        ? file(saga.current(), planOf(saga), store.origin(saga).input())
+        : fileWithoutInput(saga.current(), awaited(saga.current()));
   }
 
   /** A saga that waits for several signals at once has the terms of each. */
   private Filing file(SagaRow saga, SagaModel plan, byte[] stored) throws Failure {
     List<IndexModel> indexes = context.catalog.indexesOf(saga.address.type());
-    List<SagaFields<String>> fields = fieldsOf(saga, awaited(saga, plan));
+    List<SagaFields<String>> fields = fieldsOf(saga, awaited(saga));
     return context.user.read(
         saga.address,
         new CodeName(saga.address.type(), "input"),
@@ -230,8 +254,8 @@ final class IndexedSagas implements Owners {
   private List<SagaFields<String>> fieldsOf(SagaRow saga, List<String> signals) {
     boolean readsStep =
         context.catalog.indexesOf(saga.address.type()).stream().anyMatch(IndexModel::readsStep);
-    String step = readsStep ? stepOf.apply(saga) : "";
-    boolean stalled = saga instanceof RunningSaga running && !running.stalled(true).isEmpty();
+    String step = readsStep ? views.stepOf(saga) : "";
+    boolean stalled = saga instanceof RunningSaga running && !views.stalled(running).isEmpty();
     Optional<Instant> startedAt =
         saga.startedAt == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(saga.startedAt));
     return signals.stream()
@@ -240,14 +264,15 @@ final class IndexedSagas implements Owners {
   }
 
   /** The signals that it waits for, or else one empty name. */
-  private static List<String> awaited(SagaRow saga, SagaModel plan) {
+  private List<String> awaited(SagaRow saga) throws Failure {
     List<String> signals = new ArrayList<>();
-    for (Branch branch :
-        saga instanceof RunningSaga running ? running.branches : List.<Branch>of()) {
-      if (branch.isWait() && branch.state() == Branch.State.PENDING) {
-        signals.add(plan.step(branch.step).name());
+    if (saga instanceof RunningSaga running) {
+      for (Branch branch : running.branches) {
+        if (branch.isWait() && branch.state() == Branch.State.PENDING) {
+          signals.add(planOf(running).step(branch.step).name());
+        }
       }
     }
-    return signals.isEmpty() ? List.of("") : signals;
+    return signals.isEmpty() ? NO_SIGNAL : signals;
   }
 }

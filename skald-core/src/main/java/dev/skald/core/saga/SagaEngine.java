@@ -75,11 +75,11 @@ public final class SagaEngine {
     this.context = context;
     this.journal = journal;
     this.refused = refused;
-    redactor = new Redactor(context, journal);
+    redactor = journal.redactor();
     this.outbox = outbox;
     copies = new PurgedCopies(context, outbox, redactor);
     waiters = new Waiters(context, this::describe);
-    store = new SagaStore(context, journal, redactor, waiters::takeFrom);
+    store = new SagaStore(context, journal, waiters::takeFrom);
     planner = new Planner(context, store);
     admission = new SagaAdmission(context, outbox, calls);
     machine =
@@ -88,8 +88,7 @@ public final class SagaEngine {
     interventions = new Interventions(context, store, planner, machine, outbox, refused, repeats);
     published = new PublishedResults(context, planner);
     views = new SagaViews(context, planner, machine, published);
-    indexed =
-        new IndexedSagas(context, store, planner, repeats, postings, views::stepOf, views::rowOf);
+    indexed = new IndexedSagas(context, store, planner, repeats, postings, views);
     if (context.catalog.indexes().stream().anyMatch(IndexModel::findsSagas)) {
       store.indexer = indexed::changed;
       store.indexesSteps = context.catalog.indexes().stream().anyMatch(IndexModel::readsStep);
@@ -338,7 +337,6 @@ public final class SagaEngine {
     }
     copies.purge(saga);
     refused.erase(saga.address);
-    indexed.purged(saga);
     if (!saga.purged) {
       redactor.add(saga.address, saga.journal);
       saga.purge();
@@ -347,6 +345,7 @@ public final class SagaEngine {
           saga, new Entry(sender, "purge", "", Bytes.EMPTY, Entry.Verdict.APPLIED, Bytes.EMPTY));
       store.saveEither(saga);
     }
+    indexed.purged(saga);
     return describe(saga, ResultCode.OK);
   }
 
@@ -555,7 +554,9 @@ public final class SagaEngine {
 
   /** Names the code that a running saga needs. */
   public void partsNeeded(Address address, Consumer<String> needed) {
-    SagaNeeds.of(context.rows, running(address), needed);
+    RunningSaga saga = running(address);
+    SagaNeeds.of(context.rows, saga, needed);
+    indexed.planNeeded(saga, needed);
   }
 
   /** Lists a running saga as stalled, if this build can't take it forward. */

@@ -10,7 +10,6 @@ import dev.skald.core.identity.OldKeys;
 import dev.skald.core.journal.Entry;
 import dev.skald.core.journal.Head;
 import dev.skald.core.journal.Journal;
-import dev.skald.core.journal.Redactor;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
@@ -104,7 +103,6 @@ final class SagaStore {
   private final TurnContext context;
   private final Rows rows;
   private final Journal journal;
-  private final Redactor redactor;
   private final DueQueue timers;
   final SetAside aside;
 
@@ -127,12 +125,11 @@ final class SagaStore {
   /** Whether some index reads sagas' steps, which each branch's reply may change. */
   boolean indexesSteps;
 
-  SagaStore(
-      TurnContext context, Journal journal, Redactor redactor, Consumer<RunningSaga> spilling) {
+  SagaStore(TurnContext context, Journal journal, Consumer<RunningSaga> spilling) {
     this.spilling = spilling;
     this.context = context;
     this.journal = journal;
-    this.redactor = redactor;
+    journal.redactor().keptUntil = this::keptUntil;
     rows = context.rows;
     resident = context.resident(Resident.Kind.SAGAS, ResidentSagas::new);
     idle = new IdleSagas(context, resident);
@@ -151,6 +148,17 @@ final class SagaStore {
     }
     saga = stored(rows, address);
     return saga == null || context.hasExpired(saga.expiresAt()) ? null : saga;
+  }
+
+  private long keptUntil(Address owner) {
+    if (context.catalog.saga(owner.type()) == null) {
+      return Long.MAX_VALUE;
+    }
+    return switch (load(owner)) {
+      case null -> 0;
+      case RunningSaga running -> context.passed() + context.retentionMillis();
+      case EndedSaga ended -> context.forgetsAt(ended.expiresAt);
+    };
   }
 
   /** Null if the saga has ended, or was never started. */
@@ -349,7 +357,8 @@ final class SagaStore {
 
   /** As {@link #saveProgress}, when one of a stage's branches has been applied. */
   void branchApplied(RunningSaga saga) {
-    if (indexesSteps && indexer != null) {
+    // After a restore, a step that is applied may also hold the saga for an operator.
+    if (indexer != null && (indexesSteps || context.restores.ever())) {
       indexer.accept(saga);
     }
     saveProgress(saga);
@@ -464,7 +473,6 @@ final class SagaStore {
         entry.outcome().endsSaga() && context.catalog.isInFeed(saga.address.type())
             ? journal.appendToFeed(saga.address, before, retention, entry, Bytes.EMPTY)
             : journal.append(saga.address, before, retention, entry);
-    redactor.appended(saga.address, before, saga.journal);
   }
 
   boolean isResident(Address address) {

@@ -8,6 +8,7 @@ import dev.skald.core.request.JsonObject;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
+import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.json.AnswerTypes;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
@@ -27,9 +28,7 @@ record SagaViews(
   Response status(SagaRow saga, ResultCode ifRunning) {
     return switch (saga) {
       case RunningSaga running ->
-          new Response(
-              ifRunning,
-              published.describe(running, describe(running, new JsonObject())).toBytes());
+          new Response(ifRunning, describe(running, new JsonObject()).toBytes());
       case EndedSaga ended -> outcome(ended);
     };
   }
@@ -59,7 +58,10 @@ record SagaViews(
               + saga.reason);
     }
     SagaResult result = saga.result;
-    return result.isEmpty() || result.ambiguous()
+    if (result.ambiguous()) {
+      throw new Failure(ResultCode.GONE, AMBIGUOUS);
+    }
+    return result.isEmpty()
         ? NO_RESULT
         : new FirstAnswers(context)
             .ofSaga(
@@ -79,10 +81,18 @@ record SagaViews(
   }
 
   private JsonObject describe(RunningSaga saga, JsonObject json) {
+    return published.describe(saga, addProgress(saga, json));
+  }
+
+  private JsonObject addProgress(RunningSaga saga, JsonObject json) {
     json.text("status", saga.status.label).text("step", stepOf(saga));
     machine.family.describe(saga, json);
     Tries.describe(saga, json);
-    return markDecided(saga, json).text("reason", saga.reason).text("stalled", stalled(saga));
+    StalledWork.Item hold = machine.inDoubt.holdOn(saga);
+    return markDecided(saga, json)
+        .text("reason", saga.reason)
+        .text("stalled", stalled(saga))
+        .text("heldBy", hold == null ? "" : hold.name());
   }
 
   String stepOf(SagaRow saga) {
@@ -92,7 +102,7 @@ record SagaViews(
   }
 
   /** A saga that waits for a signal has not yet tried to use its plan, but will need it. */
-  private String stalled(RunningSaga saga) {
+  String stalled(RunningSaga saga) {
     String waiting = machine.inDoubt.whyWaiting(saga);
     String stored = waiting.isEmpty() ? saga.stalled(true) : waiting;
     boolean needsPlan = saga.status != SagaRow.Status.COMPENSATING;
@@ -114,9 +124,9 @@ record SagaViews(
     return saga.status == SagaRow.Status.FINISHING ? json.json("decided", Json.write(true)) : json;
   }
 
-  /** Its row in the list of running sagas. */
+  /** Its row in the list of running sagas, whose readers may have no right to its results. */
   JsonObject summary(RunningSaga saga) {
-    return describe(
+    return addProgress(
         saga,
         nameOf(saga).number("version", saga.terms.version()).number("startedAt", saga.startedAt));
   }

@@ -194,10 +194,16 @@ final class SagasInDoubt {
 
   /** Why a saga may go no further until an operator says so, or empty. */
   String whyWaiting(RunningSaga saga) {
+    StalledWork.Item hold = holdOn(saga);
+    return hold == null ? "" : hold.reason();
+  }
+
+  /** The entry that an operator must dismiss before the saga may go on, if any. */
+  StalledWork.@Nullable Item holdOn(RunningSaga saga) {
     if (!context.restores.ever() || saga.status == SagaRow.Status.COMPENSATING) {
-      return "";
+      return null;
     } else if (saga.stages == 0) {
-      return torn.whyHeld(saga);
+      return torn.holdOn(saga);
     }
     for (Branch branch : saga.branches) {
       StalledWork.Item item =
@@ -205,10 +211,10 @@ final class SagasInDoubt {
               ? Reconciliation.ofTries(branch.step).find(context.stalledWork, saga.address)
               : null;
       if (item != null) {
-        return item.reason();
+        return item;
       }
     }
-    return decisionOf(saga) == null ? "" : MAY_BE_UNDONE;
+    return decisionOf(saga);
   }
 
   /** Call it when a saga has ended, while it still has its input and its branches. */

@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the sagas of which one shard may have lost its side while another has not, and holds the
@@ -47,13 +48,11 @@ public final class TornSagas {
     }
   }
 
-  /** Why a saga that has taken no step must wait for an operator, or empty. */
-  String whyHeld(RunningSaga saga) {
-    StalledWork.Item item =
-        context.lastLed.era() > 0 && context.restores.any()
-            ? Reconciliation.LOST_SAGA.find(context.stalledWork, saga.address)
-            : null;
-    return item == null ? "" : item.reason();
+  /** The entry for which a saga that has taken no step must wait, if any. */
+  StalledWork.@Nullable Item holdOn(RunningSaga saga) {
+    return context.lastLed.era() > 0 && context.restores.any()
+        ? Reconciliation.LOST_SAGA.find(context.stalledWork, saga.address)
+        : null;
   }
 
   public void receive(Envelope.StepFound step) {
@@ -65,6 +64,9 @@ public final class TornSagas {
       String reason =
           "it was lost with a node, but other shards have applied its steps or begun its children: reverse those that stand, and dismiss this to let a repeat of it begin";
       list(Reconciliation.LOST_SAGA, step.saga(), reason, object);
+      if (saga instanceof RunningSaga held) {
+        store.save(held); // Indexes must hear that it is stalled.
+      }
     } else if (saga != null && mayHaveForgotten(saga, step.time(), step.loss())) {
       list(step.saga(), step.loss(), object);
     }

@@ -89,6 +89,7 @@ final class Ownership {
           INDEX_ENTRY,
           INDEX_TOTAL,
           INDEX_POSTED,
+          JOURNAL_BRIDGE,
           QUARANTINE ->
           Clue.PREFIX;
       case SCHEDULE_TIMER -> Clue.HASHED_TIMER;

@@ -79,6 +79,8 @@ public enum Table {
   PAUSE(35),
   /** A journal whose entries are still to be blanked. */
   REDACTION(37),
+  /** The entries of an owner's journal that outlast later ones. Since format 7. */
+  JOURNAL_BRIDGE(110),
   /** A deleted object or a purged saga whose refused messages are still to be erased. */
   REFUSAL_ERASURE(38),
   /** An ended saga whose wide stages are still to be removed. Since format 5. */
