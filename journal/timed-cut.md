@@ -92,12 +92,12 @@ The archive has no coordinator, so its cuts go by clocks. An independent tester 
 | option | outcome |
 | --- | --- |
 | Wait out two clocks' whole difference | Right, but a shard then answers nothing for up to a second of every second. |
-| Remember which clock was outvoted before the third died | Only the leader hears all three, and a restart forgets. It would narrow the case, and not end it. |
+| Remember which clock was outvoted before the third died | Only narrows the case, so I first left it out. But a clock that has drifted is wrong long before a node dies, and the archive would then have stopped for every restart. Added, as the row `WrongClock`, since only the leader hears all three. It counts only while the two still differ by as much. |
 | Have all shards cut by the directory leader's clock | Right under any clocks. But the archive would stop with the directory, every change of its leader would need a rule, and its own suspension another. Not built. |
 | Have a peer confirm the time before every batch | Ends the suspension's case, and doubles every commit's round trips. |
 | Mark the cut as in doubt, wait for nothing, and don't offer it | Chosen. |
 
-`CutTiming` has the rule. A cut is in doubt if turns ran since the last while the shard's clocks were certainly over 70 ms apart, if the machine was found to have stood still, or if a stamp forced it that much too early.
+`CutTiming` has the rule. A cut is in doubt if turns ran since the last while the shard's clocks were certainly over 70 ms apart and neither was known to be the wrong one, if the machine was found to have stood still, or if a stamp forced it that much too early.
 The doubt is a row, so the next leader inherits it, and a segment's link repeats it, so a restore sees it in the heads.
 
 - **It must be known when the cut is sealed,** or the latest second could never be judged. So the batch that ends in a cut waits for a peer's answer before it is proposed, which is one more round trip a second.

@@ -17,6 +17,7 @@ import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.Snapshot;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -348,15 +349,30 @@ class ArchiveTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"50, 2", "-50, 2", "200, 0", "700, 0", "-600, 0", "3600000, 2", "-3600000, 2"})
-  void oneWrongClockOfTwoNeitherReordersASecondNorHoldsWritesBack(long error, int leastOffered) {
+  @CsvSource({
+    "50, false, 2",
+    "-50, false, 2",
+    "200, false, 0",
+    "700, false, 0",
+    "-600, false, 0",
+    "700, true, 2",
+    "-600, true, 2",
+    "3600000, true, 2",
+    "-3600000, true, 2"
+  })
+  void oneWrongClockOfTwoNeitherReordersASecondNorHoldsWritesBack(
+      long error, boolean outvoted, int leastOffered) {
     playTrios(
         (shop, trio) -> {
           Stage stage = shop.stage;
-          trio.getFirst().setClockError(error);
+          List<Node> nodes = new ArrayList<>(trio);
+          Collections.shuffle(nodes, stage.cluster.newRandom());
+          nodes.getFirst().setClockError(outvoted ? error : 0);
           stage.time.runFor(6000);
-          trio.getLast().crash();
+          nodes.getLast().crash();
           stage.time.runFor(5000);
+          nodes.getFirst().setClockError(error);
+          stage.time.runFor(2000);
 
           for (int i = 0; i < 40; i++) {
             long began = stage.time.micros();
@@ -369,7 +385,7 @@ class ArchiveTest {
           assertThat(assertKeepsOrder(shop, () -> stage.time.runFor(2000)))
               .isGreaterThanOrEqualTo(leastOffered);
 
-          trio.getLast().start();
+          nodes.getLast().start();
           stage.time.runFor(6000);
           assertThat(shop.drill.claimed()).isGreaterThan(stage.time.trueMillis() - 3000);
         });

@@ -57,7 +57,7 @@ public final class CutWait {
 
   /** Waits for a cut that has come after so long, whatever the clocks say. */
   public void awaitMillis(long millis) {
-    windowEnd = loop.millis() + millis;
+    windowEnd = Math.max(windowEnd, loop.millis() + millis);
     lasts = true;
     look();
   }

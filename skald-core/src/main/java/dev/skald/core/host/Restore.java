@@ -5,6 +5,7 @@ import dev.skald.core.backup.ForReading;
 import dev.skald.core.backup.LastBuild;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.backup.ShardCut;
+import dev.skald.core.backup.WrongClock;
 import dev.skald.core.cluster.MapUpdate;
 import dev.skald.core.cluster.NodeSpec;
 import dev.skald.core.cluster.ShardSpec;
@@ -94,6 +95,7 @@ public final class Restore {
     Placement.put(rows, shard);
     rows.delete(UpperHalf.KEY); // The halves may no longer share a node, and both have their rows.
     rows.delete(Archived.KEY);
+    rows.delete(WrongClock.KEY);
     ForReading.set(rows, forReading);
     OldRestoration.takeOver(rows, backupAt);
     Restores restores = new Restores(rows);

@@ -2,9 +2,12 @@ package dev.skald.core.leader;
 
 import dev.skald.core.backup.Backup;
 import dev.skald.core.backup.CutDoubt;
+import dev.skald.core.backup.WrongClock;
 import dev.skald.core.context.Context;
 import dev.skald.core.request.Request;
+import dev.skald.core.time.ShardClock.Reading;
 import dev.skald.model.wire.Format;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,7 @@ final class CutTiming {
   private final Context context;
   private final long startedAt;
   private CutDoubt doubt;
+  private @Nullable WrongClock wrong;
   private long noticedStillAt;
 
   /** Names this leader's monotonic clock since it last stood still, or is 0 until it is asked. */
@@ -37,6 +41,7 @@ final class CutTiming {
     startedAt = context.loop.millis();
     noticedStillAt = startedAt - RECENT_MILLIS;
     doubt = CutDoubt.in(context.rows);
+    wrong = WrongClock.in(context.rows);
     var unused = awaitClocks(0); // The last leader may have been waiting.
   }
 
@@ -65,13 +70,17 @@ final class CutTiming {
   }
 
   /**
-   * The time to cut by, before turns run. Clocks that differ give the earlier, since an early cut
-   * would spread to every shard, and make each wait.
+   * The time to cut by, before turns run. Of two clocks that may each be the wrong one, it is the
+   * earlier, since an early cut would spread to every shard, and make each wait.
    */
   long time() {
     noticeSuspension();
     if (clocksAgree()) {
       return context.now();
+    }
+    Reading right = rightClock();
+    if (right != null) {
+      return right.ceiling();
     }
     if (!context.time.awaitsPeers()) {
       doubtNextCut();
@@ -81,6 +90,27 @@ final class CutTiming {
 
   private boolean clocksAgree() {
     return context.time.certain() && context.time.disagreement() <= MOST_ERROR_MILLIS;
+  }
+
+  /** Of two clocks that differ, the one that the third had sided with. */
+  private @Nullable Reading rightClock() {
+    List<Reading> two = wrong == null ? List.of() : context.time.readings();
+    return wrong == null || two.size() != 2 ? null : wrong.rightOf(two.getFirst(), two.getLast());
+  }
+
+  private void noteWrongClock() {
+    List<Reading> three = context.time.readings();
+    if (three.size() < 3 || !context.rows.writes(Format.V7)) {
+      return;
+    }
+    WrongClock found = WrongClock.among(three, MOST_ERROR_MILLIS / 2);
+    if (found == null && wrong != null) {
+      wrong = null;
+      context.rows.delete(WrongClock.KEY);
+    } else if (found != null && (wrong == null || !wrong.isLike(found))) {
+      wrong = found;
+      context.rows.put(WrongClock.KEY, found);
+    }
   }
 
   /** Turns may have run after the cut's time, while both clocks of this machine were behind. */
@@ -117,6 +147,7 @@ final class CutTiming {
   /** Begins the wait after the cut that is being sealed, and says whether order is kept. */
   boolean sealing(boolean forBackup) {
     noticeSuspension();
+    noteWrongClock();
     Request.Arm.Window own = forBackup ? window : null;
     long left = own == null ? 0 : Math.max(0, own.to() - millis());
     if (own != null) {
@@ -125,7 +156,7 @@ final class CutTiming {
     }
     boolean byClocks = awaitClocks(left) && !doubt.goesOn();
     if (!byClocks) {
-      record(new CutDoubt(context.cuts.latest(), !clocksAgree()));
+      record(new CutDoubt(context.cuts.latest(), !clocksAgree() && rightClock() == null));
     }
     return byClocks || own != null;
   }
@@ -133,6 +164,14 @@ final class CutTiming {
   /** Does nothing, and gives false, if the latest cut will still be well ahead after so long. */
   private boolean awaitClocks(long afterMillis) {
     long cut = context.cuts.latest();
+    Reading right = clocksAgree() ? null : rightClock();
+    if (right != null) {
+      boolean soon = cut - right.ceiling() <= afterMillis + MOST_ERROR_MILLIS;
+      if (soon) {
+        context.cutWait.awaitMillis(cut - right.floor());
+      }
+      return soon;
+    }
     long time = clocksAgree() ? context.now() : context.time.reached();
     return cut - time <= afterMillis + MOST_ERROR_MILLIS && context.cutWait.awaitTime(cut);
   }

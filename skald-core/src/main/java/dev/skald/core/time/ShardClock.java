@@ -8,6 +8,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.port.Loop;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -56,6 +57,7 @@ public final class ShardClock {
   record Estimate(long earliest, long now, boolean certain) {}
 
   final int shard;
+  private final int self;
   private final Loop loop;
   private final List<Integer> others;
   private final PeerClock[] peers;
@@ -100,6 +102,7 @@ public final class ShardClock {
   public ShardClock(Loop loop, ShardSpec spec, int node) {
     this.loop = loop;
     shard = spec.id();
+    self = node;
     // A learner never leads. Members may differ on the order of the nodes, so they are sorted.
     others =
         spec.nodes().contains(node)
@@ -285,6 +288,26 @@ public final class ShardClock {
       }
     }
     return false;
+  }
+
+  /** What a node's clock reads now, at least and at most. */
+  public record Reading(int node, long floor, long ceiling) {}
+
+  /** The clocks that estimates go by: this one, and those of up to two peers. */
+  List<Reading> readings() {
+    long at = loop.millis();
+    PeerClock newer = lastAsked(null);
+    PeerClock older = lastAsked(newer);
+    List<Reading> all = new ArrayList<>(List.of(new Reading(self, at + ownAhead, at + ownAhead)));
+    for (int i = 0; i < others.size(); i++) {
+      PeerClock peer = peers[i];
+      boolean counts =
+          peer.equals(newer) || (peer.equals(older) && peer.askedAt >= at - CEILING_MILLIS);
+      if (counts && peer.bounded()) {
+        all.add(new Reading(others.get(i), peer.floor(at), peer.ceiling(at)));
+      }
+    }
+    return all;
   }
 
   /** How far apart two clocks certainly are that no third settles, or 0. */

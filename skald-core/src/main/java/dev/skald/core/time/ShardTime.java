@@ -2,6 +2,7 @@ package dev.skald.core.time;
 
 import dev.skald.api.Retry;
 import dev.skald.core.port.Loop;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -171,6 +172,11 @@ public final class ShardTime {
   /** As {@link #stoodStillAt}, but as of the last frame. */
   public long lastFoundStill() {
     return clock.stoodStillAt();
+  }
+
+  /** See {@link ShardClock#readings}. */
+  public List<ShardClock.Reading> readings() {
+    return clock.readings();
   }
 
   /** How much of the span from {@link #reached} to {@link #now} is a clock's error, at least. */
