@@ -261,8 +261,10 @@ class ArchiveTest {
             for (Node node : stage.cluster.nodes()) {
               shop.drill.archive().divert(node, away);
               node.crash();
+              stage.time.runFor(
+                  2000); // So that no shard restarts whole, which needs a base anyway.
               node.start();
-              stage.time.runFor(4000);
+              stage.time.runFor(3000);
               assertThat(shop.drill.claimed()).isLessThanOrEqualTo(shop.chains().latest());
             }
           }
