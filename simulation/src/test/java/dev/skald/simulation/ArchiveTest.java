@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The continuous archive, in orders of faults that its chains must or can't survive. */
 class ArchiveTest {
@@ -394,8 +393,8 @@ class ArchiveTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 5, 120})
-  void aSecondThatALeaderSleepsThroughIsNotOfferedOutOfOrder(long millisBefore) {
+  @CsvSource({"1, 200", "3, 200", "120, 200", "120, 250", "120, 600"})
+  void aSecondThatALeaderSleepsThroughIsNotOfferedOutOfOrder(long millisBefore, long millis) {
     playTrios(
         (shop, trio) -> {
           Stage stage = shop.stage;
@@ -420,14 +419,14 @@ class ArchiveTest {
                   stage
                       .leader(0)
                       .submit(List.of(first), done -> sleeper.submit(List.of(later), end -> {})));
-          sleeper.suspend(250);
-          stage.time.runFor(4000);
+          sleeper.suspend(millis);
+          stage.time.runFor(7000);
 
           int offered =
               assertInOrder(
                   shop,
                   cut,
-                  cut + 2000,
+                  cut + 3000,
                   restored -> {
                     List<Tape> kept = restored.states("tape", tapes, Tape.class);
                     assertThat(kept.getFirst().marks())

@@ -22,9 +22,6 @@ final class CutTiming {
   /** Answers wait out any delay of the network, but no more than this of a clock's error. */
   private static final long MOST_ERROR_MILLIS = 70;
 
-  /** A leader that starts over may have dropped the batch that recorded a suspension. */
-  private static final long RECENT_MILLIS = 1000;
-
   private final Context context;
   private final long startedAt;
   private CutDoubt doubt;
@@ -39,7 +36,8 @@ final class CutTiming {
   CutTiming(Context context) {
     this.context = context;
     startedAt = context.loop.millis();
-    noticedStillAt = startedAt - RECENT_MILLIS;
+    // It may have led before, and have started over or stepped down on finding that it had slept.
+    noticedStillAt = startedAt - (context.now() - context.cuts.latest());
     doubt = CutDoubt.in(context.rows);
     wrong = WrongClock.in(context.rows);
     var unused = awaitClocks(0); // The last leader may have been waiting.
