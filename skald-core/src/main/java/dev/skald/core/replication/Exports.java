@@ -12,7 +12,8 @@ final class Exports {
   private static final long RETRY_MILLIS = 5000;
 
   private final ReplicaContext context;
-  private boolean failing;
+  private boolean failed;
+  private int waiting;
   private long retryAt = Long.MAX_VALUE;
 
   Exports(ReplicaContext context) {
@@ -22,17 +23,19 @@ final class Exports {
   /** As {@link Store#export}. */
   void make(Consumer<Store.@Nullable Export> done) {
     retryAt = Long.MAX_VALUE;
+    waiting++;
     context.store.export(
         made -> {
-          failing = made == null;
-          retryAt = failing ? context.now() + RETRY_MILLIS : Long.MAX_VALUE;
+          waiting--;
+          failed = made == null;
+          retryAt = failed ? context.now() + RETRY_MILLIS : Long.MAX_VALUE;
           done.accept(made);
         });
   }
 
-  /** Whether the last attempt failed. */
+  /** Whether the last attempt failed, or one waits behind a checkpoint that keeps failing. */
   boolean failing() {
-    return failing;
+    return failed || (waiting > 0 && context.store.trouble() != null);
   }
 
   void tick() {

@@ -314,7 +314,7 @@ final class FollowerProgress {
   }
 
   private boolean awaitsLeadersStore() {
-    return context.exports.failing() || !context.mayOffer() || context.store.trouble() != null;
+    return context.exports.failing() || !context.mayOffer();
   }
 
   void heartbeat() {

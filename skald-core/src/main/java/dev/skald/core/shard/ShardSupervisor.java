@@ -225,8 +225,7 @@ final class ShardSupervisor {
 
   /** A replica from which no copy could be made leaves the leading to others. */
   private Willingness willingnessOf(Shard open, Willingness ofNode) {
-    return ofNode == Willingness.WILLING
-            && (store.trouble() != null || open.replica().holdsUpCopies())
+    return ofNode == Willingness.WILLING && open.replica().holdsUpCopies()
         ? Willingness.RELUCTANT
         : ofNode;
   }
