@@ -32,7 +32,7 @@ public enum Fault {
   LOST_STORE_AND_OLD_DISK,
   /** Of five, a follower forgets an entry whose commit is still to come, and so may the leader. */
   FORGOTTEN_ACKNOWLEDGEMENT,
-  /** A disk fills up for a while. */
+  /** A disk fills up for a while, or has no room for snapshots, so that copies don't end. */
   FULL_DISK,
   /** A disk slows down for a while. */
   SLOW_DISK,

@@ -222,7 +222,7 @@ public final class Nemesis {
       case LOST_FILES -> loseFiles(node);
       case LOST_STORE_AND_OLD_DISK -> loseStoreBesideOldDisk(node);
       case FORGOTTEN_ACKNOWLEDGEMENT -> forgetAcknowledgement(node);
-      case FULL_DISK -> fillDisk(node);
+      case FULL_DISK -> random.nextInt(3) == 0 ? refuseSnapshots(node) : fillDisk(node);
       case SLOW_DISK -> slowDisk(node);
       case COLD_READS -> chill(node);
       case LOG_ERASURE -> eraseLog(node);
@@ -234,7 +234,7 @@ public final class Nemesis {
       case SLOW_HOST -> stutter(node, round, random.nextInt(20, 60));
       case DIRECTORY_DOWN -> killDirectory();
       case LONG_OUTAGE -> stayAway(node);
-      case ROUTERS_FAIL -> failRouters();
+      case ROUTERS_FAIL -> random.nextInt(3) == 0 ? cutFromRouters(node) : failRouters();
       case NEW_NODE -> grow(false);
       case NEW_ROUTER -> grow(true);
       case DRAIN -> {
@@ -303,6 +303,19 @@ public final class Nemesis {
     return holders.stream()
         .filter(index -> index != spared)
         .allMatch(index -> stop(cluster.node(index), Node::crash));
+  }
+
+  /** Some hosts lose every router, for long enough to give them up. */
+  private boolean cutFromRouters(Node node) {
+    List<Integer> routers = node.up() ? node.host().clusterMap().routers() : List.of();
+    List<Integer> hosts = sideOf(node).stream().filter(each -> !routers.contains(each)).toList();
+    if (routers.isEmpty() || hosts.isEmpty()) {
+      return false;
+    }
+    long millis = random.nextLong(3000, 8000);
+    repairs.after(millis, network.cut(hosts, routers));
+    repairs.after(millis, network.cut(routers, hosts));
+    return true;
   }
 
   private boolean failRouters() {
@@ -564,6 +577,20 @@ public final class Nemesis {
     cluster.trace().note(() -> node + "'s disk " + what);
     spoil.accept(node.disk());
     badDisks.add(node);
+    return true;
+  }
+
+  /** Its log still has room, so the node answers, but no copy from it or to it can end. */
+  private boolean refuseSnapshots(Node node) {
+    cluster.trace().note(() -> node + "'s disk has no room for a snapshot");
+    node.disk().setExportsFail(true);
+    node.disk().setImportsFail(true);
+    repairs.after(
+        4 * duration(),
+        () -> {
+          node.disk().setExportsFail(false);
+          node.disk().setImportsFail(false);
+        });
     return true;
   }
 

@@ -37,6 +37,8 @@ final class MemoryStore implements Store {
 
     boolean exportsFail();
 
+    boolean importsFail();
+
     /** Whether reads fail for now, with nothing damaged. */
     boolean unreadable();
 
@@ -394,7 +396,7 @@ final class MemoryStore implements Store {
             Output all = new Output(1024);
             files.forEach(file -> all.raw(file.array(), 0, file.size()));
             StoreContents contents =
-                failed || home.full() ? null : StoreContents.decode(all.toBytes());
+                failed || home.importsFail() ? null : StoreContents.decode(all.toBytes());
             failed = true;
             if (contents != null) {
               replace(contents);

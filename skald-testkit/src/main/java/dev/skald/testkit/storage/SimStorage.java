@@ -71,6 +71,7 @@ public final class SimStorage {
   private int missMicros;
   private boolean unreadable;
   private boolean exportsFail;
+  private boolean importsFail;
   private boolean checkpointsWait;
   private long missesOnLoops;
   private long scans;
@@ -304,6 +305,11 @@ public final class SimStorage {
     exportsFail = fail;
   }
 
+  /** While it is set, no store can install a peer's snapshot. */
+  public void setImportsFail(boolean fail) {
+    importsFail = fail;
+  }
+
   /** Has the log's reads fail, with nothing damaged. */
   public void setLogUnreadable(boolean unreadable) {
     disk.log.unreadable = unreadable;
@@ -495,6 +501,11 @@ public final class SimStorage {
     @Override
     public boolean exportsFail() {
       return exportsFail || full();
+    }
+
+    @Override
+    public boolean importsFail() {
+      return importsFail || full();
     }
 
     @Override
