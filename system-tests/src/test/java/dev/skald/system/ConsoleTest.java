@@ -526,6 +526,83 @@ class ConsoleTest {
   }
 
   @Test
+  void workThatStaysInDoubtAfterARecoveryShowsWithTheLastCommand() {
+    page.route(
+        "**/v1/admin/cluster*",
+        route -> {
+          JsonNode view = Json.tree(route.fetch().body());
+          view.findValues("gauges").forEach(gauges -> ((ObjectNode) gauges).put("workInDoubt", 1));
+          route.fulfill(new Route.FulfillOptions().setBody(view.toString()));
+        });
+    signIn("adminToken");
+
+    assertThat(part(".banner", "stays in doubt")).containsText("end-recovery --all");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "reconcile-decision, Let checkout/s complete? It can then no longer be cancelled, goes on to complete",
+    "reconcile-step-2, Let checkout/s go on?, goes on",
+    "reconcile-loss-saga, Let a repeat of checkout/s begin?, may begin",
+    "reconcile-loss-17, Remove this notice, notice is removed",
+    "reconcile, Remove this notice, notice is removed",
+    "5f3a, Discard this message, message is discarded"
+  })
+  void dismissAsksAboutWhatItWillDo(String id, String question, String news) {
+    var row = Map.of("type", "checkout", "key", "s", "refused", id, "since", 0, "failures", 0);
+    pretend("admin/stalled*", Map.of("stalled", List.of(row)));
+    pretend("admin/dismiss/checkout/s/" + id, Map.of("dismissed", true));
+    signIn("adminToken");
+    part("nav a", "Stalled").click();
+
+    assertThat(questionAfterDismissIn("tbody")).startsWith(question);
+    assertThat(page.locator("#toast")).containsText(news);
+  }
+
+  @Test
+  void aHeldSagaCanBeDismissedOnItsOwnPage() {
+    var start = Map.of("time", 1, "outcome", "started", "sender", "client");
+    pretend(
+        "sagas/checkout/held",
+        Map.of("status", "running", "stalled", "dismiss this", "heldBy", "reconcile-decision"));
+    pretend("sagas/checkout/held/journal*", Map.of("entries", List.of(start)));
+    pretend("admin/dismiss/checkout/held/reconcile-decision", Map.of("dismissed", true));
+    signIn("adminToken");
+    find("checkout", "held");
+
+    assertThat(page.locator(".timeline li").last()).containsText("Waiting for an operator");
+    assertThat(questionAfterDismissIn("main")).startsWith("Let checkout/held complete?");
+    assertThat(page.locator("#toast")).containsText("goes on to complete");
+  }
+
+  private String questionAfterDismissIn(String selector) {
+    List<String> asked = new ArrayList<>();
+    page.onceDialog(
+        dialog -> {
+          asked.add(dialog.message());
+          dialog.accept();
+        });
+    part(selector + " button", "Dismiss").click();
+    page.waitForCondition(() -> !asked.isEmpty());
+    return asked.getFirst();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 30", "30, 1"})
+  void aRowUnderThePointerShowsItsNewTextAndMovesNoOther(int wordsBefore, int wordsAfter) {
+    AtomicReference<String> reason = new AtomicReference<>("earlier ".repeat(wordsBefore));
+    pretendStalled(reason::get);
+    Locator retry = part("tr", "checkout/s3").getByText("Retry");
+    retry.hover();
+    BoundingBox before = retry.boundingBox();
+
+    reason.set("afterwards ".repeat(wordsAfter));
+
+    assertThat(part("tr", "checkout/s3")).containsText("afterwards");
+    assertThat(retry.boundingBox()).usingRecursiveComparison().isEqualTo(before);
+  }
+
+  @Test
   void retryStaysUnderThePointerWhenReasonsChangeTheirLength() {
     AtomicReference<String> reason = new AtomicReference<>("it could not connect ".repeat(12));
     pretendStalled(reason::get);

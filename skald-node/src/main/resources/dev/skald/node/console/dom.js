@@ -76,12 +76,21 @@ function mergeInPlace(body, wanted) {
   body.append(...[...fresh.values()].slice(0, room));
 }
 
-/** Text that wraps sets a row's height, so it keeps both its words and its width. */
+/** Text that wraps sets a row's height, so its cell keeps its size, and longer words scroll. */
 function mergeCells(old, fresh) {
   [...old.cells].forEach((cell, i) => {
-    if (!cell.classList.contains("text")) return merge(cell, [...fresh.cells[i].childNodes]);
-    cell.style.minWidth = cell.style.maxWidth ||= `${cell.getBoundingClientRect().width}px`;
+    const wraps = cell.classList.contains("text");
+    const wanted = wraps ? fresh.cells[i].firstChild : fresh.cells[i];
+    merge(wraps ? fixedFrameOf(cell) : cell, [...wanted.childNodes]);
   });
+}
+
+function fixedFrameOf(cell) {
+  const frame = cell.firstChild;
+  cell.style.minWidth = cell.style.maxWidth ||= `${cell.getBoundingClientRect().width}px`;
+  frame.style.height ||= `${frame.getBoundingClientRect().height}px`;
+  frame.style.overflowY = "auto";
+  return frame;
 }
 
 export const badge = (tone, text) => el(`span.badge.${tone}`, text);
@@ -99,7 +108,7 @@ export const card = (title, aside, ...body) =>
 export function table(columns, rows, keyOf, whenEmpty = "") {
   const head = columns.map(([heading, , kind = ""]) => el(`th.${kind}`, heading));
   const body = rows.map((row) => {
-    const line = el("tr", columns.map(([, cell, kind = ""]) => el(`td.${kind}`, [cell(row)])));
+    const line = el("tr", columns.map(([, cell, kind = ""]) => el(`td.${kind}`, kind === "text" ? el("div", [cell(row)]) : [cell(row)])));
     line.dataset.key = keyOf(row);
     return line;
   });

@@ -60,7 +60,12 @@ function archiveTile({ nodes }) {
 
 function recoveryNotice(led) {
   const recovering = led.map((shard) => shard.gauges).filter((gauges) => gauges.recovering);
-  if (recovering.length === 0) return false;
+  if (recovering.length === 0) {
+    return led.some((shard) => shard.gauges.workInDoubt) &&
+      el("p.banner.warn", el("strong", "Earlier work stays in doubt. "),
+        "Its calls and sagas may wait among the stalled work. Once you have reconciled, run ",
+        el("code", "skald end-recovery --all"), ".");
+  }
   const deadline = Math.min(...recovering.map((gauges) => gauges.recoveryDeadlineMillis || Infinity));
   return el("p.banner.warn", el("strong", "Recovering from a restore. "),
     recovering.some((gauges) => gauges.callsHeld) &&

@@ -4,7 +4,7 @@ import { request } from "./api.js";
 import { badge, card, el, empty, inline, json, meter, muted, nameOf } from "./dom.js";
 import { count, duration, instant } from "./format.js";
 import { loadJournal, party } from "./object.js";
-import { cancelButton, retryButton, stalledCalls, statusBadge } from "./work.js";
+import { cancelButton, dismissButton, retryButton, stalledCalls, statusBadge } from "./work.js";
 
 const MOST_ENTRIES = 3000;
 const MOST_CHILDREN_ASKED = 16;
@@ -44,6 +44,7 @@ export async function sagaPage(type, id, sagaTypes) {
       el("h1", nameOf(type, id)),
       statusBadge(saga.status),
       el("div.row.end",
+        dismissButton({ type, key: id, refused: saga.heldBy }),
         saga.stalled && retryButton(type, id),
         cancelButton(type, id, saga))),
     parent && el("p", "A step of ", party(parent), ", with which it completes or is undone."),
@@ -104,8 +105,9 @@ function event(entry, i, entries) {
   ], bar);
 }
 
-function waiting({ status, step, parent, childrenLeft, nextRoundAt }) {
+function waiting({ status, step, parent, childrenLeft, nextRoundAt, heldBy }) {
   if (status !== "running" && status !== "compensating") return null;
+  if (heldBy) return "Waiting for an operator";
   if (nextRoundAt) return `The next round is due at ${instant(nextRoundAt)} UTC`;
   const what = status === "running" ? `Waiting for ${step ?? (parent ? "its parent" : "a step")}` : "Waiting for undos";
   return childrenLeft ? `${what} (children left: ${count(childrenLeft)})` : what;

@@ -57,11 +57,41 @@ export const cancelButton = (type, id, { status, decided, parent }) =>
     return `${nameOf(type, id)} is ${now.status}.`;
   }, "danger");
 
-const dismissButton = ({ type, key, refused }) =>
-  button("Dismiss", `${type}/${key}/${refused}`, async () => {
-    if (!confirm(`Discard this message to ${nameOf(type, key)}? It will never be delivered.`)) return "";
+/** What dismissing an entry does, as the question to ask first and the news to give afterwards. */
+function dismissal(owner, id) {
+  if (id === "reconcile-decision") {
+    return [
+      `Let ${owner} complete? It can then no longer be cancelled. Go on only if its calls are still in effect at their services.`,
+      `${owner} goes on to complete.`,
+    ];
+  }
+  if (id.startsWith("reconcile-step-")) {
+    return [
+      `Let ${owner} go on? Do so only once you have reversed any later try of that step which is in effect.`,
+      `${owner} goes on.`,
+    ];
+  }
+  if (id === "reconcile-loss-saga") {
+    return [
+      `Let a repeat of ${owner} begin? It will apply its steps again, so first reverse those that stand.`,
+      `A repeat of ${owner} may begin.`,
+    ];
+  }
+  if (id.startsWith("reconcile")) {
+    return [
+      `Remove this notice about ${owner} for good? That puts nothing right, so first do what it asks.`,
+      "The notice is removed.",
+    ];
+  }
+  return [`Discard this message to ${owner}? It will never be delivered.`, "The message is discarded."];
+}
+
+export const dismissButton = ({ type, key, refused }) =>
+  refused && may("admin") && button("Dismiss", `${type}/${key}/${refused}`, async () => {
+    const [question, news] = dismissal(nameOf(type, key), refused);
+    if (!confirm(question)) return "";
     const { dismissed } = await request("POST", ["admin", "dismiss", type, key, refused]);
-    return dismissed ? "The message is discarded." : "That message is no longer kept. A retry may have delivered it.";
+    return dismissed ? news : "That entry is no longer kept. A retry or another operator may have dealt with it.";
   }, "danger");
 
 /** One saga's or object's stalled calls, with their keys, for a token that may see them. */
@@ -106,7 +136,7 @@ export function stalledTable(cluster, stalled, cursor, limit = PAGE) {
   const actions = (row) =>
     el("div.row", el("span.end"),
       cancelButton(row.type, row.key, row),
-      row.refused && may("admin") && dismissButton(row),
+      dismissButton(row),
       row.call && may("admin") && resolveButton(row),
       retryButton(row.type, row.key));
   return [
