@@ -30,7 +30,10 @@ final class Connections {
 
   private static final int ADMIT_AGAIN_MILLIS = 5;
 
-  private static final int SHORT_ANSWER = 1024;
+  static final int SHORT_ANSWER = 1024;
+
+  /** How long a client has to read an answer while others' answers find no room. */
+  private static final int PRESSED_SECONDS = 5;
 
   final Reactor loop;
   final Router router;
@@ -64,6 +67,12 @@ final class Connections {
 
   /** The part of {@link #usedBytes} that requests without a token hold. */
   long anonymousBytes;
+
+  /** The part that is long answers, which have as much again and so take no request's room. */
+  long longAnswerBytes;
+
+  /** The connections that have an open request. */
+  private int busy;
 
   /** {@code onDecided} runs once for each channel, when it is admitted or closed. */
   Connections(
@@ -173,8 +182,8 @@ final class Connections {
    * memory to itself may go on, so that the largest request fits however small the limit.
    */
   boolean hasRoom(long more, long own) {
-    return usedBytes.getPlain() + more <= limits.memory()
-        || usedBytes.getPlain() - own <= limits.memory() / 2;
+    long used = usedBytes.getPlain() - longAnswerBytes;
+    return used + more <= limits.memory() || used - own <= limits.memory() / 2;
   }
 
   /** A webhook's body is read before its signature is checked, so anyone can send one. */
@@ -191,7 +200,14 @@ final class Connections {
   }
 
   boolean hasRoomForLongAnswer(Connection client, long own) {
-    return !isBehind(client) && !answersPiledUp(own);
+    return !isBehind(client) && longAnswerBytes <= limits.memory() && !answersPiledUp(own);
+  }
+
+  /** How long a client may take to read those of the {@link #longAnswerBytes}. */
+  int secondsToRead(long own) {
+    return own > 0 && longAnswerBytes > limits.memory() && longAnswerBytes > own
+        ? Math.min(PRESSED_SECONDS, limits.transferSeconds())
+        : limits.transferSeconds();
   }
 
   /** Whether answers that nobody reads have piled up. */
@@ -202,6 +218,19 @@ final class Connections {
   /** Whether it has so much left to read that it gets no more large answers. */
   private boolean isBehind(Connection client) {
     return client.unwrittenBytes > limits.memory() / 2;
+  }
+
+  /** Counts a client's requests that have begun or, if the number is negative, have ended. */
+  void countOpen(Connection client, int requests) {
+    busy -= Integer.signum(client.openRequests);
+    client.openRequests += requests;
+    busy += Integer.signum(client.openRequests);
+    openRequests.addAndGet(requests);
+  }
+
+  /** The last tenth of the connections is kept from requests that would only wait. */
+  boolean hasRoomToWait(Connection client) {
+    return client.openRequests > 0 || busy < maxCount - maxCount / 10;
   }
 
   void account(long bytes) {

@@ -52,11 +52,16 @@ final class Exchange implements Streaming.Sink, Runnable {
   private final RequestPipeline pipeline;
   private final boolean headOnly;
   private final boolean oldVersion;
+  private final boolean mayWait;
   private Router.@Nullable Route route;
   private @Nullable Answer unwritten;
   private byte[] body = Bytes.EMPTY;
   private int length;
   private long held;
+
+  /** The part of {@link #held} that is a long answer, or a long part of one. */
+  private int longAnswerBytes;
+
   private long since;
   private boolean anonymous;
   private boolean read;
@@ -89,8 +94,8 @@ final class Exchange implements Streaming.Sink, Runnable {
     oldVersion = head.oldVersion();
     keepAlive = stream || head.keepAlive();
     since = connections.seconds;
-    client.openRequests++;
-    connections.openRequests.incrementAndGet();
+    mayWait = connections.hasRoomToWait(client);
+    connections.countOpen(client, 1);
   }
 
   void begin(RequestHead request) {
@@ -152,7 +157,7 @@ final class Exchange implements Streaming.Sink, Runnable {
 
   void checkTime() {
     if ((running && !writingPart)
-        || connections.seconds - since <= connections.limits.transferSeconds()) {
+        || connections.seconds - since <= connections.secondsToRead(longAnswerBytes)) {
       return;
     }
     if (answered || inParts) {
@@ -170,7 +175,9 @@ final class Exchange implements Streaming.Sink, Runnable {
   }
 
   private boolean hurried() {
-    return gone || connections.draining;
+    // A client that asked again on the same connection would never leave it to another.
+    keepAlive &= mayWait || stream;
+    return gone || connections.draining || !mayWait;
   }
 
   void disconnected() {
@@ -238,6 +245,13 @@ final class Exchange implements Streaming.Sink, Runnable {
     if (anonymous) {
       connections.anonymousBytes += bytes;
     }
+  }
+
+  /** A short one counts as its request did, so a client that reads none is soon refused. */
+  private void holdLongAnswer(int bytes) {
+    int counted = bytes > Connections.SHORT_ANSWER ? bytes : 0;
+    connections.longAnswerBytes += counted - longAnswerBytes;
+    longAnswerBytes = counted;
   }
 
   private void perform(Router.Action action) {
@@ -311,6 +325,7 @@ final class Exchange implements Streaming.Sink, Runnable {
     writingPart = true;
     since = connections.seconds;
     account(bytes);
+    holdLongAnswer(bytes);
     client.unwrittenBytes += bytes;
     ByteBuf content = Unpooled.wrappedBuffer(part.body());
     context
@@ -319,7 +334,10 @@ final class Exchange implements Streaming.Sink, Runnable {
             write -> {
               writingPart = false;
               gone |= !write.isSuccess();
-              account(answered ? 0 : -bytes);
+              if (!answered) {
+                account(-bytes);
+                holdLongAnswer(0);
+              }
               client.unwrittenBytes -= bytes;
               next.run();
             });
@@ -342,6 +360,7 @@ final class Exchange implements Streaming.Sink, Runnable {
       answer = new Answer(answer.status(), Bytes.EMPTY, Map.of()); // It is too late for an error.
     }
     account(answer.body().length - held);
+    holdLongAnswer(answer.body().length);
     unwritten = answer;
     client.unwrittenBytes += answer.body().length;
     if (answer.status() == 429) {
@@ -410,9 +429,9 @@ final class Exchange implements Streaming.Sink, Runnable {
     }
     over = true;
     account(-held);
-    client.openRequests--;
+    holdLongAnswer(0);
+    connections.countOpen(client, -1);
     client.activeAt = connections.seconds;
-    connections.openRequests.decrementAndGet();
     pipeline.ended(context, keepAlive);
     if (keepAlive || !context.channel().isActive()) {
       return;

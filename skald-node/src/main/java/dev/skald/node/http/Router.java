@@ -22,7 +22,8 @@ public interface Router {
   /**
    * Called before the body is read, so that a rejected request takes no memory.
    *
-   * @param hurried becomes true once its client has gone, or the node is stopping
+   * @param hurried becomes true once its client has gone, or the node is stopping or is short of
+   *     connections
    */
   Route route(RequestHead head, BooleanSupplier hurried) throws Rejection;
 

@@ -160,8 +160,7 @@ public final class WebSocket implements Connection.Handler {
   /** Counts a request as open, until its {@link #answer} has been written. */
   public void begin(int bodyBytes) {
     connections.account(OVERHEAD + bodyBytes);
-    connections.openRequests.incrementAndGet();
-    client.openRequests++;
+    connections.countOpen(client, 1);
     running++;
     scheduleHeartbeat();
   }
@@ -194,8 +193,7 @@ public final class WebSocket implements Connection.Handler {
             done -> {
               connections.account(-bytes);
               client.unwrittenBytes -= bytes;
-              connections.openRequests.addAndGet(-count);
-              client.openRequests -= count;
+              connections.countOpen(client, -count);
               client.activeAt = writableAt = connections.seconds;
             });
   }

@@ -119,8 +119,11 @@ abstract class ApiFixture {
           public void submit(
               List<Request> requests, BooleanSupplier hurried, Consumer<List<Response>> done) {
             seen.addAll(requests);
-            gate.thenRunAsync(
-                () -> done.accept(requests.stream().map(core).toList()), loops.first());
+            boolean cutShort =
+                requests.getFirst() instanceof Request.Inspect && hurried.getAsBoolean();
+            (cutShort ? CompletableFuture.completedFuture(null) : gate)
+                .thenRunAsync(
+                    () -> done.accept(requests.stream().map(core).toList()), loops.first());
           }
 
           @Override
