@@ -170,8 +170,9 @@ final class NodeLoop implements Loop {
   }
 
   @Override
-  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
-    return Blocking.of(service.name()).run(reactor, work, timeoutMillis);
+  public <T> CompletionStage<T> blocking(
+      Service<?> service, String lane, Callable<T> work, long timeoutMillis) {
+    return Blocking.of(service.name()).run(reactor, lane, work, timeoutMillis);
   }
 
   @Override

@@ -144,7 +144,8 @@ final class CodeAttempt extends InFlightCall {
     Callable<T> traced = trace.isEmpty() ? work : loop.inTrace(trace, work);
     Callable<T> watched = open.thread(requireNonNull(sequel).blocking(traced, loop));
     Callable<T> counted = env.lingering().counted(code.call().idempotencyKey(), watched);
-    return open.stage(loop.blocking(code.service(), counted, timeLeft()));
+    String lane = code.undoes() ? "undo of " + code.name() : code.name();
+    return open.stage(loop.blocking(code.service(), lane, counted, timeLeft()));
   }
 
   private CompletionStage<Http.Response> http(Http.Request outgoing, long millis, long sendBy) {

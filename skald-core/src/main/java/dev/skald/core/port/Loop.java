@@ -118,8 +118,12 @@ public interface Loop extends Executor {
   CompletionStage<Http.Response> http(
       Service<?> service, Http.Request request, long timeoutMillis, long sendBy);
 
-  /** Runs blocking code off the loop, and interrupts it at the time-out. */
-  <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis);
+  /**
+   * Runs blocking code off the loop, and interrupts it at the time-out. No one lane, such as an
+   * action, can take all of the service's threads.
+   */
+  <T> CompletionStage<T> blocking(
+      Service<?> service, String lane, Callable<T> work, long timeoutMillis);
 
   /** Gives {@code work} that runs with that {@code TraceContext} as its thread's current span. */
   default <T> Callable<T> inTrace(String trace, Callable<T> work) {

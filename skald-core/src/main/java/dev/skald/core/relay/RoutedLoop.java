@@ -131,7 +131,8 @@ public record RoutedLoop(Loop loop, FramePaths paths) implements Loop {
   }
 
   @Override
-  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
-    return loop.blocking(service, work, timeoutMillis);
+  public <T> CompletionStage<T> blocking(
+      Service<?> service, String lane, Callable<T> work, long timeoutMillis) {
+    return loop.blocking(service, lane, work, timeoutMillis);
   }
 }

@@ -210,7 +210,8 @@ public final class LoneShard implements Loop {
   }
 
   @Override
-  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
+  public <T> CompletionStage<T> blocking(
+      Service<?> service, String lane, Callable<T> work, long timeoutMillis) {
     throw new UnsupportedOperationException();
   }
 }

@@ -270,7 +270,8 @@ final class Run implements Loop, Replica.Owner {
   }
 
   @Override
-  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
+  public <T> CompletionStage<T> blocking(
+      Service<?> service, String lane, Callable<T> work, long timeoutMillis) {
     throw new UnsupportedOperationException();
   }
 }

@@ -5,6 +5,7 @@ import dev.skald.node.loop.LoopThread;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.thread.TimedTask;
 import io.netty.util.concurrent.Future;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -21,18 +22,28 @@ import org.jspecify.annotations.Nullable;
  * Runs blocking code of one kind, such as one service's, and brings its outcome back to a loop. It
  * uses platform threads: code that is stuck in a native call keeps a virtual thread's carrier, and
  * the whole process has only one carrier for each core.
+ *
+ * <p>A <em>lane</em>, such as one action or its undo, gets a thread only while it has fewer than
+ * are free. So one that hangs takes at most half of what the others have left.
  */
 public final class Blocking {
-  /** The most threads of one service on a node. */
-  private static final int THREADS_PER_SERVICE = 512;
+  /** The most threads of one service on a node. One lane may have half. */
+  private static final int THREADS_PER_SERVICE = 1024;
 
   /** Threads belong to the process, so their limits do too. */
   private static final Map<String, Blocking> SERVICES = new ConcurrentHashMap<>();
 
+  private static final class Lane {
+    final SequencedSet<Job> waiting = new LinkedHashSet<>();
+    int running;
+  }
+
+  private record Job(Lane lane, Runnable task) {}
+
   private final String name;
   private final int maxThreads;
   private final Executor threads;
-  private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
+  private final Map<String, Lane> lanes = new HashMap<>();
   private int running;
 
   /** The threads of the service with that name. */
@@ -52,36 +63,37 @@ public final class Blocking {
    * The stage completes on the loop. At the time-out it fails, and the thread is interrupted. Work
    * that was still waiting for a thread then fails with {@link NotSentException}, and never runs.
    */
-  public <T> CompletionStage<T> run(Reactor loop, Callable<T> work, long timeoutMillis) {
+  public <T> CompletionStage<T> run(
+      Reactor loop, String lane, Callable<T> work, long timeoutMillis) {
     CompletableFuture<T> outcome = new CompletableFuture<>();
     if (!LoopThread.callerIsAbandoned()) {
-      loop.execute(() -> start(loop, work, timeoutMillis, outcome));
+      loop.execute(() -> start(loop, laneNamed(lane), work, timeoutMillis, outcome));
     }
     return outcome;
   }
 
   private <T> void start(
-      Reactor loop, Callable<T> work, long timeoutMillis, CompletableFuture<T> outcome) {
+      Reactor loop, Lane lane, Callable<T> work, long timeoutMillis, CompletableFuture<T> outcome) {
     TimedTask task = new TimedTask(() -> call(loop, work, outcome));
+    Job job = new Job(lane, task);
     Future<?> timer =
         loop.after(
             timeoutMillis,
             () -> {
-              boolean neverBegan = withdraw(task);
+              boolean neverBegan = withdraw(job);
               task.timeOut();
               outcome.completeExceptionally(
                   neverBegan
                       ? new NotSentException(
-                          "all " + maxThreads + " threads for " + name + " were busy or stuck",
-                          null)
+                          "its share of the threads for " + name + " was busy or stuck", null)
                       : new TimeoutException("It did not end in " + timeoutMillis + " ms"));
             });
     outcome.whenComplete((result, failure) -> timer.cancel(false));
-    if (takeThreadOrWait(task)) {
+    if (takeThreadOrWait(job)) {
       try {
-        threads.execute(() -> work(task));
+        threads.execute(() -> work(job));
       } catch (OutOfMemoryError noThread) {
-        giveThreadBack();
+        giveThreadBack(lane);
         outcome.completeExceptionally(new NotSentException("no thread could be started", noThread));
       }
     }
@@ -96,35 +108,52 @@ public final class Blocking {
     }
   }
 
-  private void work(Runnable first) {
-    for (Runnable task = first; task != null; task = next()) {
-      task.run();
+  private void work(Job first) {
+    for (Job job = first; job != null; job = next(job.lane)) {
+      job.task.run();
       Thread.interrupted(); // A time-out's interrupt must not reach the next task.
     }
   }
 
-  private synchronized boolean takeThreadOrWait(Runnable task) {
-    if (running == maxThreads) {
-      waiting.add(task);
+  private synchronized Lane laneNamed(String lane) {
+    return lanes.computeIfAbsent(lane, unused -> new Lane());
+  }
+
+  private synchronized boolean takeThreadOrWait(Job job) {
+    if (job.lane.waiting.isEmpty() && takeThread(job.lane)) {
+      return true;
+    }
+    job.lane.waiting.add(job);
+    return false;
+  }
+
+  private boolean takeThread(Lane lane) {
+    if (lane.running >= maxThreads - running) {
       return false;
     }
+    lane.running++;
     running++;
     return true;
   }
 
-  private synchronized void giveThreadBack() {
+  private synchronized void giveThreadBack(Lane lane) {
+    lane.running--;
     running--;
   }
 
-  private synchronized @Nullable Runnable next() {
-    if (waiting.isEmpty()) {
-      giveThreadBack();
-      return null;
+  /** The thread goes to whichever waiting lane has fewest. */
+  private synchronized @Nullable Job next(Lane left) {
+    giveThreadBack(left);
+    Lane neediest = null;
+    for (Lane lane : lanes.values()) {
+      if (!lane.waiting.isEmpty() && (neediest == null || lane.running < neediest.running)) {
+        neediest = lane;
+      }
     }
-    return waiting.removeFirst();
+    return neediest != null && takeThread(neediest) ? neediest.waiting.removeFirst() : null;
   }
 
-  private synchronized boolean withdraw(Runnable task) {
-    return waiting.remove(task);
+  private synchronized boolean withdraw(Job job) {
+    return job.lane.waiting.remove(job);
   }
 }

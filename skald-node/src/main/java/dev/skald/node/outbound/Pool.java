@@ -305,7 +305,7 @@ final class Pool {
     lookingUp = true;
     // A dead name keeps its thread until the resolver gives up, so services share none.
     Blocking.of("look-ups for " + service)
-        .run(caller.loop, finder, LOOK_UP_TIMEOUT_MILLIS)
+        .run(caller.loop, service, finder, LOOK_UP_TIMEOUT_MILLIS)
         .whenComplete(
             (found, failure) -> {
               lookingUp = false;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.core.port.NotSentException;
 import dev.skald.node.TestLoops;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -43,7 +45,7 @@ class BlockingTest {
   @Test
   void stuckCallsStopNeitherVirtualThreadsNorAnotherService() throws Exception {
     int calls = Math.max(100, 2 * Runtime.getRuntime().availableProcessors());
-    Blocking stuck = new Blocking("stuck", calls);
+    Blocking stuck = new Blocking("stuck", 2 * calls);
     CountDownLatch began = new CountDownLatch(calls);
     try {
       for (int i = 0; i < calls; i++) {
@@ -88,7 +90,27 @@ class BlockingTest {
     assertThat(run(one, ran::get, 60_000).get()).isFalse();
   }
 
+  @Test
+  void lanesThatHangLeaveThreadsForAnotherAndThenCatchUp() throws Exception {
+    Blocking threads = new Blocking("shared", 8);
+    Semaphore gate = new Semaphore(0);
+    List<CompletableFuture<Boolean>> hung = new ArrayList<>();
+    for (String lane : List.of("reads", "refunds")) {
+      for (int i = 0; i < 20; i++) {
+        Callable<Boolean> hang = () -> gate.tryAcquire(1, TimeUnit.DAYS);
+        hung.add(threads.run(loops.first(), lane, hang, 60_000).toCompletableFuture());
+      }
+    }
+
+    try {
+      assertThat(run(threads, () -> 1, 20_000).get()).isEqualTo(1);
+    } finally {
+      gate.release(hung.size());
+    }
+    assertThat(hung).allMatch(CompletableFuture::join);
+  }
+
   private <T> CompletableFuture<T> run(Blocking threads, Callable<T> work, long timeoutMillis) {
-    return threads.run(loops.first(), work, timeoutMillis).toCompletableFuture();
+    return threads.run(loops.first(), "usual", work, timeoutMillis).toCompletableFuture();
   }
 }

@@ -327,7 +327,8 @@ final class SimLoop implements Loop {
   }
 
   @Override
-  public <T> CompletionStage<T> blocking(Service<?> service, Callable<T> work, long timeoutMillis) {
+  public <T> CompletionStage<T> blocking(
+      Service<?> service, String lane, Callable<T> work, long timeoutMillis) {
     CompletableFuture<T> answer = limited(timeoutMillis);
     time.afterMicros(
         random.nextInt(100, 1000),
