@@ -275,7 +275,7 @@ public final class Api implements Router {
     String trace = in.trace();
     String history = in.parameter("history");
     return (body, done) -> {
-      views.requireHistory(history);
+      SinkRoutes.requireHistory(views, history);
       Batch.Screened batch =
           Batch.screen(Batch.read(body, trace, in.caller.name(), core::refusesBatch), in.caller);
       if (batch.allowed().isEmpty()) {

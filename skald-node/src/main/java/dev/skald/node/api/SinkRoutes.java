@@ -28,6 +28,13 @@ record SinkRoutes(Core core, Views views) {
     routes.add(PUT, "v1/admin/sinks/*/marks/*", SINK, in -> marks(in, true));
   }
 
+  /** Refuses a sink's request that names another history. One that names none is for any. */
+  static void requireHistory(Views views, String named) throws Rejection {
+    if (!named.isEmpty() && !named.equals(views.history())) {
+      throw new Rejection(503, "The request is for another history than this node's");
+    }
+  }
+
   private Action note(String verb, Incoming in) throws Rejection {
     byte[] history = in.parameter("history").getBytes(UTF_8);
     return ask(core, new Request.Cluster(verb, in.segment(3), history));
@@ -41,7 +48,7 @@ record SinkRoutes(Core core, Views views) {
     }
     String history = in.parameter("history");
     return (body, done) -> {
-      views.requireHistory(history);
+      requireHistory(views, history);
       core.submit(
           List.of(new Request.SinkList((int) hash, list, writes ? read(body) : Map.of())),
           responses -> done.accept(Answer.of(responses.getFirst())));

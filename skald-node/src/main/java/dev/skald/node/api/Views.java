@@ -4,7 +4,6 @@ import dev.skald.core.host.CutReader;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.node.http.Answer;
-import dev.skald.node.http.Rejection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,13 +18,6 @@ public interface Views {
 
   /** The cluster's id and this node's history, with a slash between them. */
   String history();
-
-  /** Refuses a request that names another history. One that names none is for any. */
-  default void requireHistory(String named) throws Rejection {
-    if (!named.isEmpty() && !named.equals(history())) {
-      throw new Rejection(503, "The request is for another history than this node's");
-    }
-  }
 
   boolean steady();
 
