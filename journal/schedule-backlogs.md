@@ -18,7 +18,7 @@ A shard has one queue of schedules, in order of due time, and an object's occurr
 ## The rules
 
 - An object has at most one schedule in a slow handler's line, or set aside for a slow receiver. The queue passes its others to its backlog, which keeps the first few keys and the place of the rest. That replaced the followers, the groups with taken schedules, and the schedules' use of `SetAside`.
-- An object that fills a whole read-ahead of the queue gets a backlog too. Backlogs take turns, in a task of their own, so even a handler that is just quick enough for the loop delays no other object.
+- An object that fills a whole read-ahead of the queue gets a backlog too. Backlogs take turns with the queue, so even a handler that is just quick enough for the loop delays no other object.
 - Only a schedule that has been put off can be out of order in the queue. So the search of a large object keeps only those, reads its rows once, and moves nothing meanwhile. One that threw starts no search, since later ones pass it.
 - One page of rows serves every backlog that goes on in it. A thousand interleaved backlogs would otherwise each read the rows of all.
 - Of a large backlog behind a paused schedule, only the first is listed as stalled.

@@ -137,8 +137,7 @@ public final class Leader {
             task(WorkClass.NEW, dispatcher.watchers::hasWork, dispatcher.watchers::run),
             task(WorkClass.BULK, this::hasBulkEvents, () -> inbox.drain(Lane.EVENTS, handler)),
             bulkThatSends(sagas::anyTimerDue, sagas::runTimers),
-            schedules(objects::anyScheduleDue, objects::fireSchedules),
-            schedules(objects::anyBacklogReady, objects::fireBacklogs),
+            schedules(),
             bulkThatSends(sagas::anyTimerAside, sagas::runTimersAside),
             bulkThatSends(objects::anyScheduleAside, objects::fireSchedulesAside),
             bulkThatSends(objects::anyEventDue, objects::runParkedEvents),
@@ -190,8 +189,8 @@ public final class Leader {
     return sender;
   }
 
-  private Task schedules(BooleanSupplier hasWork, Runnable work) {
-    BulkSender sender = bulkSender(hasWork, work);
+  private Task schedules() {
+    BulkSender sender = bulkSender(objects::anyScheduleDue, objects::fireSchedules);
     return new LeaderTask(
         context, unreadableWork, ++lastTask, WorkClass.BULK, sender::ready, sender::run) {
       @Override

@@ -78,6 +78,7 @@ final class Firings {
   /** How many more firings have had their objects read. */
   private int readAhead;
 
+  private boolean backlogsAreNext;
   private boolean overdue;
 
   Firings(
@@ -98,30 +99,25 @@ final class Firings {
     backlogs = schedules.backlogs();
   }
 
+  boolean anyDue() {
+    return schedules.anyDue() || backlogs.anyReady();
+  }
+
+  /** The shard's queue and the backlogs fire in turns. Passing a key on does not use a turn up. */
   void run() {
-    while (schedules.anyDue() && context.hasRoom()) {
-      if (!relievedAside()) {
+    while (anyDue() && context.hasRoom()) {
+      if (aside.size() >= context.settings.queueWindow()) {
+        fireFromLine(aside.remove());
+      } else if (backlogs.anyReady() && (backlogsAreNext || !schedules.anyDue())) {
+        backlogsAreNext = false;
+        Due due = schedules.firstOfBacklog();
+        if (due != null) {
+          fire(due.timer(), due.schedule(), Place.FIRST);
+        }
+      } else {
         fireFirst();
       }
     }
-  }
-
-  /** Fires from objects' backlogs, in turns. */
-  void runBacklogs() {
-    while (backlogs.anyReady() && context.hasRoom()) {
-      Due due = relievedAside() ? null : schedules.firstOfBacklog();
-      if (due != null) {
-        fire(due.timer(), due.schedule(), Place.FIRST);
-      }
-    }
-  }
-
-  private boolean relievedAside() {
-    boolean full = aside.size() >= context.settings.queueWindow();
-    if (full) {
-      fireFromLine(aside.remove());
-    }
-    return full;
   }
 
   boolean anyAside() {
@@ -151,8 +147,11 @@ final class Firings {
       boolean oneObject = Collections.frequency(next, next.getFirst()) == Rows.READ_AHEAD;
       if (oneObject && backlogs.hasRoomFor(next.getFirst())) {
         backlogs.add(next.getFirst());
+        backlogsAreNext = false; // It would be found empty, and closed.
+        return;
       }
     }
+    backlogsAreNext = true;
     fire(due.timer(), due.schedule(), Place.FIRST);
   }
 

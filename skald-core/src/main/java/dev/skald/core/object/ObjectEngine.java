@@ -180,7 +180,7 @@ public final class ObjectEngine {
   }
 
   public boolean anyScheduleDue() {
-    return schedules.anyDue();
+    return firings.anyDue();
   }
 
   /** Whether the last to fire was so late that schedules should no longer wait for spare time. */
@@ -190,14 +190,6 @@ public final class ObjectEngine {
 
   public boolean anyScheduleAside() {
     return firings.anyAside();
-  }
-
-  public boolean anyBacklogReady() {
-    return schedules.backlogs().anyReady();
-  }
-
-  public void fireBacklogs() {
-    firings.runBacklogs();
   }
 
   public void fireSchedulesAside() {
