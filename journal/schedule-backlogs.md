@@ -27,13 +27,23 @@ A shard has one queue of schedules, in order of due time, and an object's occurr
 
 One object has reminders that fall due at 1,000 a millisecond, and 30 others have one each, 3 s later. These are single runs on one node with four cores of a crowded machine.
 
-@TABLE@
+| reminders | build | all had fired after, s | the others were late by, s |
+| --- | --- | --- | --- |
+| 10,000, of which one throws | 0.6.0 | 37.3 | 34.3 |
+| | now | 0.9 | 0.1 |
+| A million, of which one throws | now | 8.9 | 0.2 |
+| A million, of which none throws | 0.6.0 | 6.7; 9.8 | 3.7; 6.9 |
+| | now | 14.6 | 1.7 |
+| | our first version | 11.5 | 1.2 |
+
+The two runs of a million with this build do the same work, so their difference is the machine's noise. A sound backlog of a million may well take half as long again as it did.
 
 With a handler of 50 ms and 270,000 long names, a node of 768 MiB had run out of heap within two minutes. It now fired 3,253 in 197 s, and stayed up.
 
 **What it costs.** The shard's queue still reads a backlog's keys once, to get past them, and the backlog reads them again. A new leader does so again.
 
 **Wrong guesses.** We first meant to hold the order of sub-queue and set-aside list in step, and found a livelock between them on paper. Treating that list as one more line removed it.
-Three tests of `LateSchedulesTest` had used one object's 9,000 schedules to make another's late. They now spread those over 300 objects.
+Backlogs first had a task of their own. Overdue schedules then caught up 2% later on four seeds, which failed `BackgroundWorkTest`. In one task, a backlog that had just been opened was found empty and closed, until opening it gave the queue the next turn.
+Four tests of `LateSchedulesTest` had used one object's 9,000 schedules to make another's late. They now spread those over 300 objects.
 
 **What is left.** Beyond 4,096 backlogs that no line holds, further objects give way in their rows, as small ones do. Rows of format 5 have no record of what was put off, so `PutOffs` keeps its bound for them.
