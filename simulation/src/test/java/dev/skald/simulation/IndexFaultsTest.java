@@ -30,6 +30,8 @@ import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Pace;
 import dev.skald.testkit.cluster.Reshaper;
+import dev.skald.testkit.cluster.Snapshot;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -156,6 +158,45 @@ class IndexFaultsTest {
   @ValueSource(longs = {1, 2})
   void anIndexIsFilledAgainOnceANodeIsGivenUp(long seed) {
     start(BY_COLOUR, 3, seed);
+    paintAheadOfTheSecondNode();
+    giveUpTheFirstNode();
+    assertWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void andAgainInARestoreFromMeanwhile(long seed) {
+    start(BY_COLOUR, 3, seed);
+    paintAheadOfTheSecondNode();
+    // The first shard fills its part, and the others then get just far enough to be restored.
+    Network.Trap others =
+        cluster
+            .network()
+            .trap(frame -> frame.kind() == Frames.Kind.REPLICATION && frame.target() != 0);
+    assumeTheFirstNodeLost();
+    cluster.time().runFor(10_000);
+    others.open();
+    Snapshot backup = earliestCopy();
+
+    cluster = new Cluster(BY_COLOUR, new Layout(3, 1, 3, Settings.DEFAULT), seed, null, backup);
+    client = new Client(cluster);
+    finish();
+
+    assertWhole();
+  }
+
+  private Snapshot earliestCopy() {
+    for (int millis = 0; millis < 60_000; millis++) {
+      try {
+        return Snapshot.ofCopy(cluster);
+      } catch (IOException tooFewReplicas) {
+        cluster.time().runFor(1);
+      }
+    }
+    throw new AssertionError("No copy could be restored");
+  }
+
+  private void paintAheadOfTheSecondNode() {
     // Only the first shard loses commits, so the others keep what it had sent them.
     Network.Trap behind =
         cluster
@@ -170,8 +211,6 @@ class IndexFaultsTest {
     cluster.time().runFor(2000);
     cluster.node(1).crash();
     behind.open();
-    giveUpTheFirstNode();
-    assertWhole();
   }
 
   @Test

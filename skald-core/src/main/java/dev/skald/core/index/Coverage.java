@@ -19,11 +19,24 @@ import java.util.TreeSet;
 final class Coverage {
   private final Rows rows;
 
+  private int latestHistory;
+
   Coverage(Rows rows) {
     this.rows = rows;
+    rows.forEachKey(Table.INDEX_COVERAGE, key -> note(key.from(1 + Long.BYTES).varint()));
+  }
+
+  /** The latest {@linkplain Fill#history history} in which some shard has filled an index. */
+  int latestHistory() {
+    return latestHistory;
+  }
+
+  private void note(int history) {
+    latestHistory = Math.max(latestHistory, history);
   }
 
   void receive(Envelope.IndexCoverage notice) {
+    note(notice.history());
     List<Key> whole = notice.whole().stream().map(index -> keyOf(index, notice.history())).toList();
     Set<Key> all = new TreeSet<>(whole);
     rows.forEachKey(Table.INDEX_COVERAGE, all::add);

@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Fill {
   private static final int PAGE = 64;
+
+  /** More than the depth of any cluster's history. */
+  private static final int DEPTHS = 1 << 16;
+
   private static final long RETRY_MILLIS = 1000;
   private static final Key KEY = Key.of(Table.INDEX_FILL.key());
   private static final Key FIRST = Key.of(Table.INDEX_POSTED.key());
@@ -42,6 +46,7 @@ final class Fill {
   private final Outbox outbox;
   private final Postings postings;
   private final Entries entries;
+  private final Coverage coverage;
   private final KeyPage.Source sagas;
   private final Function<Address, List<IndexModel>> refresh;
 
@@ -67,12 +72,14 @@ final class Fill {
       Outbox outbox,
       Postings postings,
       Entries entries,
+      Coverage coverage,
       KeyPage.Source sagas,
       Function<Address, List<IndexModel>> refresh) {
     this.context = context;
     this.outbox = outbox;
     this.postings = postings;
     this.entries = entries;
+    this.coverage = coverage;
     this.sagas = sagas;
     this.refresh = refresh;
     declared = List.copyOf(seals().keySet());
@@ -101,13 +108,19 @@ final class Fill {
     }
   }
 
+  /**
+   * Numbers the cluster's history, so that entries with a lower number can be swept. A restore
+   * takes the depth back to 0, so a shard that sees it fall goes on from the next multiple of
+   * {@link #DEPTHS}. One that was backed up before it had heard of the loss follows the others.
+   */
   int history() {
-    return context.env.clusterMap().history().depth();
+    int depth = context.env.clusterMap().history().depth();
+    int own = state.history() / DEPTHS + (depth < state.history() % DEPTHS ? 1 : 0);
+    return Math.max(own, coverage.latestHistory() / DEPTHS) * DEPTHS + depth;
   }
 
   private void begin() {
     heldUp.clear();
-
     save(state.begin(history(), context.catalog.indexStamp(), seals(), FIRST));
     cursor = state.cursor();
   }

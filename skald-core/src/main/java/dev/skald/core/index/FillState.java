@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * indexes end the second, each after a divider. A row of format 4 has no dividers, and counts as
  * another build's.
  *
- * @param history the depth of the cluster's history. In a new one, entries may have been lost.
+ * @param history see {@link Fill#history}. In a new one, entries may have been lost.
  * @param stamp that of the build that leads, or {@link #NO_STAMP}
  * @param kept the indexes that turns keep up to date
  * @param whole those of them in which some build has filed every owner

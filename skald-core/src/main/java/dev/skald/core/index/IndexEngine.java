@@ -46,7 +46,7 @@ public final class IndexEngine {
     this.sagas = sagas;
     coverage = new Coverage(context.rows);
     entries = new Entries(context.rows);
-    fill = new Fill(context, outbox, postings, entries, sagaKeys, this::refresh);
+    fill = new Fill(context, outbox, postings, entries, coverage, sagaKeys, this::refresh);
     postings.doubt = fill::doubt;
     postings.unseal = fill::unseal;
   }
