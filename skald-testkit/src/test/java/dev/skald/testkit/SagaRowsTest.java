@@ -14,6 +14,7 @@ import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.Search;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
@@ -25,19 +26,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A saga's rows in scans and indexes say what a direct read says. */
+/** Scans, indexes and watches say of a saga what a direct read says. */
 class SagaRowsTest {
-  /** It takes charges at once, and never answers a refund. */
+  private static final AtomicBoolean BANK_IS_DOWN = new AtomicBoolean();
+
+  /** It never manages a refund. */
   static final class Bank {
     record Charge() implements ExternalStep<Bank, String> {
       @Override
       public CompletionStage<String> run(Bank bank, Attempt attempt) {
-        return CompletableFuture.completedFuture("ch");
+        return BANK_IS_DOWN.get()
+            ? CompletableFuture.failedFuture(new IOException("the bank is down"))
+            : CompletableFuture.completedFuture("ch");
       }
 
       @Override
@@ -115,6 +121,33 @@ class SagaRowsTest {
 
     assertThatThrownBy(() -> sim.upgrade(shop(2).index(byInput)))
         .hasMessageContaining("plan 1 of buy");
+  }
+
+  @Test
+  void aWatcherThatWasAwayWhileItsSagaStalledIsTold() {
+    start(null);
+    BANK_IS_DOWN.set(true);
+    try {
+      ask(Request.start("buy", "s", Json.write("ada"), 0));
+      JsonNode before = watch("");
+      cluster.time().runFor(10_000);
+      assertThat(before.has("stalled")).isFalse();
+      assertThat(status().has("stalled")).isTrue();
+      BANK_IS_DOWN.set(false);
+      cluster.time().runFor(60_000);
+
+      JsonNode after = watch(before.path("version").asString());
+
+      assertThat(after.path("step").asString()).isEqualTo("review");
+      assertThat(after.has("skipped")).isTrue();
+      assertThat(watch(after.path("version").asString()).has("skipped")).isFalse();
+    } finally {
+      BANK_IS_DOWN.set(false);
+    }
+  }
+
+  private JsonNode watch(String after) {
+    return ask(new Request.Watch(new Address("buy", "s"), true, after, 0, ""));
   }
 
   private static Sim undoing(App app) {

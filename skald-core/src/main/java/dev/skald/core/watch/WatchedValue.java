@@ -25,11 +25,16 @@ public final class WatchedValue {
   private final long history;
   private final long began;
   private final long turns;
+  private final boolean unseenChanges;
   private final String content;
   final String version;
 
-  /** {@code began} tells this journal of {@code turns} entries from others of the same key. */
-  WatchedValue(Response read, long history, long began, long turns) {
+  /**
+   * @param began tells this journal of {@code turns} entries from others of the same key
+   * @param unseenChanges whether it may have changed, with no entry, while nobody looked
+   */
+  WatchedValue(Response read, long history, long began, long turns, boolean unseenChanges) {
+    this.unseenChanges = unseenChanges;
     this.read = read;
     this.history = history;
     this.began = began;
@@ -43,9 +48,9 @@ public final class WatchedValue {
     return seen.startsWith(content) && follows(seen);
   }
 
-  /** Whether at most one turn lies between that version and this. */
+  /** Whether no other value can lie between that version and this. */
   private boolean follows(String seen) {
-    return seen.equals(version) || isAt(turns - 1, seen);
+    return seen.equals(version) || (!unseenChanges && isAt(turns - 1, seen));
   }
 
   /** Whether no turn does, whatever that version showed. */

@@ -79,7 +79,7 @@ public final class Watchers {
   public void add(Request.Watch watch, long group, Consumer<Response> answer) throws Failure {
     Reader reader = watch.saga() ? sagas : objects;
     View view = reader.read(watch.address());
-    WatchedValue value = sightOf(view);
+    WatchedValue value = sightOf(view, watch.saga());
     boolean repeats = value.repeats(watch.after());
     // The application's code may show one stored value in another way each time, as by the clock.
     // That is no news until the wait ends, or a client that asks again at once would never rest.
@@ -135,7 +135,7 @@ public final class Watchers {
   }
 
   private void tell(Key row, Watched one) {
-    WatchedValue value = sightOf(readOrFail(one));
+    WatchedValue value = sightOf(readOrFail(one), false);
     long now = context.loop.millis();
     for (int left = one.watchers.size(); left > 0; left--) {
       if (!context.batch.hasRoomForAnswers()) {
@@ -167,8 +167,10 @@ public final class Watchers {
     }
   }
 
-  private WatchedValue sightOf(View view) {
-    return new WatchedValue(view.answer(), context.restores.history(), view.began(), view.turns());
+  /** A saga's status also changes with no entry, as when it stalls. Only a held watch sees that. */
+  private WatchedValue sightOf(View view, boolean unseenChanges) {
+    return new WatchedValue(
+        view.answer(), context.restores.history(), view.began(), view.turns(), unseenChanges);
   }
 
   /** Finds the watches whose time is up. */
