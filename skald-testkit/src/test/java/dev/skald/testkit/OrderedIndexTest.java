@@ -18,6 +18,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -47,6 +48,15 @@ class OrderedIndexTest {
       @Override
       public Sale apply(Sale old, Turn<Sale> turn) {
         return sale;
+      }
+    }
+
+    /** No client can send a number that is not finite, but a handler can store one. */
+    @Exposed
+    record Score(String text) implements Event<Sale> {
+      @Override
+      public Sale apply(Sale old, Turn<Sale> turn) {
+        return new Sale(old.cents, old.price, Double.parseDouble(text), old.at, old.local, old.due);
       }
     }
 
@@ -121,6 +131,88 @@ class OrderedIndexTest {
         by("due"),
         sale -> sale.due().orElseThrow(),
         Comparator.<LocalDate>naturalOrder());
+  }
+
+  @Test
+  void soItIsWithTheExtremesOfEachType() throws Refusal {
+    List<String> prices =
+        List.of(
+            "-1e900",
+            "1e-900",
+            "1e900",
+            "0",
+            "0.00",
+            "1",
+            "1." + "0".repeat(60) + "1",
+            "1." + "0".repeat(900) + "2",
+            "-" + "9".repeat(900),
+            "-" + "9".repeat(899) + "8");
+    List<Double> scores = List.of(-Double.MAX_VALUE, 0.0, Double.MIN_VALUE, Double.MAX_VALUE);
+    List<Instant> times = List.of(Instant.MIN, Instant.EPOCH.minusNanos(1), Instant.MAX);
+    List<OffsetDateTime> locals =
+        List.of(OffsetDateTime.MIN, LocalDateTime.MAX.atOffset(ZoneOffset.UTC), OffsetDateTime.MAX);
+    List<LocalDate> days = List.of(LocalDate.MIN, LocalDate.of(0, 1, 1), LocalDate.MAX);
+    App app = PLAIN;
+    for (String field : List.of("price", "score", "at", "local", "due")) {
+      app = app.index(by(field));
+    }
+    Sim sim = Sim.of(app);
+    Random random = new Random(1);
+    Map<String, Sale> sales = new TreeMap<>();
+    for (int i = 0; i < 60; i++) {
+      Sale sale =
+          new Sale(
+              0,
+              new BigDecimal(anyOf(prices, random)),
+              anyOf(scores, random),
+              anyOf(times, random),
+              anyOf(locals, random),
+              Optional.of(anyOf(days, random)));
+      String key = i + "k".repeat(200);
+      sales.put(key, sale);
+      sim.send(new Sale.Put(sale), key);
+    }
+
+    compare(sim, sales, by("at"), Sale::at, Comparator.naturalOrder());
+    compare(sim, sales, by("local"), Sale::local, OffsetDateTime.timeLineOrder());
+    compare(
+        sim,
+        sales,
+        by("due"),
+        sale -> sale.due().orElseThrow(),
+        Comparator.<LocalDate>naturalOrder());
+    compare(sim, sales, by("price"), Sale::price, Comparator.naturalOrder());
+    compare(sim, sales, by("score"), Sale::score, Comparator.naturalOrder());
+
+    for (String key : List.copyOf(sales.keySet()).subList(0, 20)) {
+      Sale.Score score = new Sale.Score(anyOf(List.of("-Infinity", "Infinity", "NaN"), random));
+      sim.send(score, key);
+      Sale old = sales.get(key);
+      sales.put(
+          key, new Sale(0, old.price, Double.parseDouble(score.text), old.at, old.local, old.due));
+    }
+    compare(sim, sales, by("score"), Sale::score, Comparator.naturalOrder());
+  }
+
+  private static <T> T anyOf(List<T> values, Random random) {
+    return values.get(random.nextInt(values.size()));
+  }
+
+  @Test
+  void aPlainDateIsItsStartInUtcAndACompactOneIsRefused() throws Refusal {
+    Sim sim = Sim.of(PLAIN.index(by("at")));
+    Sale sale = saleOf(new Random(1));
+    Instant at = Instant.parse("2030-01-01T00:00:00Z");
+    sim.send(new Sale.Put(new Sale(0, sale.price(), 0, at, sale.local(), sale.due())), "a");
+
+    for (String same : List.of("2030-01-01", "2030-01-01 09:00+0900", "" + at.toEpochMilli())) {
+      assertThat(sim.find(by("at"), Range.ALL.from(same))).containsExactly("a");
+      assertThat(sim.find(by("at"), Range.ALL.to(same))).isEmpty();
+    }
+    for (String unclear : List.of("2030", "20300101", "" + at.getEpochSecond())) {
+      assertThatThrownBy(() -> sim.find(by("at"), Range.ALL.from(unclear)))
+          .hasMessageContaining("from must be a time");
+    }
   }
 
   private static <T> void compare(

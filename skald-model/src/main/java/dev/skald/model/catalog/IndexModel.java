@@ -170,6 +170,9 @@ public final class IndexModel {
     }
     Output all = new Output(64).i64(id);
     distinct.forEach(all::i64);
+    if (order != null && (order.type == Double.class || order.type == Float.class)) {
+      all.u8(1); // Release 0.6.0 left out NaN and the infinities, so its work must be checked.
+    }
     boolean byCode = forms.stream().anyMatch(form -> storedPaths().anyMatch(form::needsCode));
     seal = byCode ? NO_SEAL : Bytes.getLong(Sha256.of(all.toBytes()), 0);
   }

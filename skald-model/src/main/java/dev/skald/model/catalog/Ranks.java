@@ -2,6 +2,7 @@ package dev.skald.model.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.model.json.Notations;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -27,9 +28,12 @@ public final class Ranks {
   /** It sorts after all that can follow a rank in a reversed place. */
   public static final String PAST = "\u007f";
 
-  private static final MathContext DIGITS = new MathContext(38, RoundingMode.FLOOR);
+  /** As many as a number in JSON may have. */
+  private static final MathContext DIGITS = new MathContext(1000, RoundingMode.CEILING);
+
   private static final char END = '!';
   private static final char MIRRORED_END = '~';
+  private static final Set<String> NON_FINITE = Set.of("-Infinity", "Infinity", "NaN");
   private static final Set<Class<?>> LOCAL = Set.of(LocalDate.class, LocalDateTime.class);
   private static final Set<Class<?>> ZONED =
       Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class, Date.class);
@@ -66,13 +70,17 @@ public final class Ranks {
     return Number.class.isAssignableFrom(type) || LOCAL.contains(type) || ZONED.contains(type);
   }
 
-  /** The rank of a number, or of a time or its stored text. Null if it has none, as NaN has not. */
+  /** The rank of a number, or of a time or its stored text. Null if it is neither. */
   static @Nullable String of(Object value) {
+    String text = value.toString();
+    if (NON_FINITE.contains(text)) {
+      return spellNonFinite(Double.parseDouble(text));
+    }
     try {
       return switch (value) {
-        case Number number -> spell(new BigDecimal(number.toString()));
+        case Number unused -> spell(new BigDecimal(text));
         case Date date -> spell(date.toInstant());
-        default -> spell(instantOf(parseTime(value.toString())));
+        default -> spell(instantOf(parseTime(text)));
       };
     } catch (NumberFormatException | DateTimeException neither) {
       return null;
@@ -84,12 +92,15 @@ public final class Ranks {
     boolean zoned = ZONED.contains(type);
     try {
       if (!zoned && !LOCAL.contains(type)) {
-        return spell(new BigDecimal(text));
-      } else if (zoned && text.matches("-?\\d+")) {
+        return NON_FINITE.contains(text)
+            ? spellNonFinite(Double.parseDouble(text))
+            : spell(new BigDecimal(text));
+      } else if (zoned && Notations.isEpochMillis(text)) {
         return spell(Instant.ofEpochMilli(Long.parseLong(text)));
       }
-      TemporalAccessor time = parseTime(text.replaceFirst("(?<=^.{10}) ", "T"));
-      if (zoned != (time instanceof LocalDateTime)) {
+      TemporalAccessor time = parseTime(Notations.isoTime(text));
+      boolean plainDate = text.indexOf(':') < 0;
+      if (plainDate || zoned != (time instanceof LocalDateTime)) {
         return spell(instantOf(time));
       }
     } catch (NumberFormatException | ArithmeticException | DateTimeException malformed) {
@@ -97,7 +108,7 @@ public final class Ranks {
     }
     String expected =
         zoned
-            ? "a time such as 2030-01-30T09:00:00Z, or epoch milliseconds"
+            ? "a time such as 2030-01-30T09:00:00Z, a date such as 2030-01-30, or epoch milliseconds"
             : LOCAL.contains(type)
                 ? "a date or a time with no zone, such as 2030-01-30"
                 : "a number";
@@ -123,6 +134,11 @@ public final class Ranks {
   private static String spell(Instant time) {
     return spell(
         BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9)));
+  }
+
+  /** In the order of {@link Double#compare}, which puts NaN last. */
+  private static String spellNonFinite(double number) {
+    return (Double.isNaN(number) ? "4" : number > 0 ? "3" : "/") + END;
   }
 
   /** Its sign, its exponent in nine hexadecimal digits, and its digits. */

@@ -1,5 +1,7 @@
 package dev.skald.model.json;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Map;
@@ -12,7 +14,9 @@ public final class Notations {
   private static final Pattern QUANTITY =
       Pattern.compile("\\G(\\d{1,9}(?:\\.\\d{1,9})?) ?([a-z]+) ?");
   private static final Pattern SPACED_TIME = Pattern.compile("^(\\d{4}-\\d\\d-\\d\\d) (?=\\d\\d:)");
-  private static final Pattern HOURS_OFFSET = Pattern.compile("[-\\d]+T[\\d:.]+[+-]\\d\\d");
+  private static final Pattern SHORT_OFFSET =
+      Pattern.compile("([-\\d]+T[\\d:.]+[+-]\\d\\d)(\\d\\d)?");
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("0|-?\\d{11,19}");
   private static final Pattern MONTHS = Pattern.compile("M(?![sS])");
 
   /** A bare G or M is left out: the JVM takes it as binary, and Kubernetes as decimal. */
@@ -42,11 +46,25 @@ public final class Notations {
 
   /**
    * RFC 3339 allows a space between a date and its time, where ISO 8601 has a {@code T}. An offset
-   * of whole hours, as PostgreSQL prints it, gets its minutes.
+   * gets its colon, which {@code date +%z} leaves out, and its minutes, which PostgreSQL may.
    */
   public static String isoTime(String text) {
     String iso = text.indexOf(' ') < 0 ? text : SPACED_TIME.matcher(text).replaceFirst("$1T");
-    return !iso.endsWith("Z") && HOURS_OFFSET.matcher(iso).matches() ? iso + ":00" : iso;
+    if (iso.endsWith("Z")) {
+      return iso;
+    }
+    Matcher offset = SHORT_OFFSET.matcher(iso);
+    return offset.matches()
+        ? offset.group(1) + ":" + requireNonNullElse(offset.group(2), "00")
+        : iso;
+  }
+
+  /**
+   * Whether a search's bound is in epoch milliseconds. A shorter number would be in early 1970, and
+   * is far more likely a year, a date without its hyphens, or seconds.
+   */
+  public static boolean isEpochMillis(String text) {
+    return EPOCH_MILLIS.matcher(text).matches();
   }
 
   /** Each part must have a smaller unit than the one before it. */

@@ -163,12 +163,15 @@ final class Finding {
       if (text.isEmpty()) {
         return ifAbsent;
       }
-      return text.matches("\\d{1,18}")
-          ? Long.parseLong(text)
-          : OffsetDateTime.parse(text).toInstant().toEpochMilli();
-    } catch (DateTimeException | ArithmeticException notATime) {
+      if (Notations.isEpochMillis(text) && !text.startsWith("-")) {
+        return Long.parseLong(text);
+      }
+      String time = text.indexOf(':') < 0 ? text + "T00:00Z" : text;
+      return OffsetDateTime.parse(time).toInstant().toEpochMilli();
+    } catch (DateTimeException | ArithmeticException | NumberFormatException notATime) {
       throw new Rejection(
-          400, name + " must be epoch milliseconds, or a time such as 2030-01-31T09:00:00Z");
+          400,
+          name + " must be epoch milliseconds, a date, or a time such as 2030-01-31T09:00:00Z");
     }
   }
 }
