@@ -54,6 +54,8 @@ class FiveReplicasTest {
     assertRefused("no node has one", "--home=a");
     assertRefused("only these: a, b, c", "--zones=a,b,c", "--home=a,d");
     assertRefused("at most once", "--zones=a,b,c", "--home=a,a");
+    assertRefused("only these: a, b, c", "--zones=a, b, c", "--home=a, d");
+    assertRefused("differ only in case", "--zones=a,A,b");
   }
 
   private void assertRefused(String why, Object... options) {

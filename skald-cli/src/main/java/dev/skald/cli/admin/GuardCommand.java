@@ -36,7 +36,8 @@ public final class GuardCommand implements Callable<Integer> {
   @Option(
       names = "--url",
       paramLabel = "URL",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       required = true,
       description = "Every node.")
   private List<URI> urls;

@@ -30,7 +30,8 @@ public final class HomeCommand extends NodesCommand {
         .send(
             choice.clear || choice.zones == null
                 ? HttpCall.of("POST", "v1", "admin", "clear-home")
-                : HttpCall.of("POST", "v1", "admin", "home", choice.zones))
+                : HttpCall.of(
+                    "POST", "v1", "admin", "home", choice.zones.replaceAll("\\s*,\\s*", ",")))
         .join();
   }
 }

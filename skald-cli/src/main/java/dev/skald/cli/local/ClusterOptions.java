@@ -72,31 +72,40 @@ public final class ClusterOptions {
   @Option(
       names = "--hosts",
       paramLabel = "HOST",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       description = "One machine for each node, instead of loopback. Clients then use HTTPS.")
   private List<String> hosts = new ArrayList<>();
 
   @Option(
       names = "--routers",
       paramLabel = "N|HOST",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       description = "How many routers to add, or with --hosts their machines. Default: none.")
   private List<String> routers = new ArrayList<>();
 
   @Option(
       names = "--zones",
       paramLabel = "ZONE",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       description = "Each node's zone, in order. A shorter list is repeated. Default: none.")
   private @Nullable List<String> zones;
 
-  @Option(names = "--racks", paramLabel = "RACK", split = ",", description = "Likewise, its rack.")
+  @Option(
+      names = "--racks",
+      paramLabel = "RACK",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      description = "Likewise, its rack.")
   private @Nullable List<String> racks;
 
   @Option(
       names = "--home",
       paramLabel = "ZONE",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       description = "Keep leaders in the first of these zones that is up. Default: in all.")
   private List<String> home = new ArrayList<>();
 

@@ -33,7 +33,8 @@ public final class Connection {
   @Option(
       names = "--url",
       paramLabel = "URL",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       description = "Nodes to ask, in place of those in --dir.")
   private List<URI> urls = new ArrayList<>();
 

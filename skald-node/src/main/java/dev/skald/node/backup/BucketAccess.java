@@ -4,8 +4,11 @@ import dev.skald.node.config.BucketAddress;
 import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.TextFiles;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ public record BucketAccess(
     String sessionToken,
     String key) {
   private static final String KEY_VARIABLE = "SKALD_BACKUP_KEY";
+  private static final Pattern ASSIGNMENT =
+      Pattern.compile(
+          "(?:export\\s+)?(?<name>\\w+)\\s*=\\s*(?<quote>[\"']?)(?<value>.*?)\\k<quote>(?:\\s+#.*)?");
 
   public BucketAccess {
     if (!key.matches("\\p{XDigit}{64}")) {
@@ -31,7 +37,7 @@ public record BucketAccess(
     }
     if (accessKeyId.isEmpty() || secretAccessKey.isEmpty()) {
       throw new ConfigException(
-          "Give AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, in a credentials file or in the environment");
+          "Give AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, in a credentials file or in the environment. Of a file's profiles, only [default] is read");
     }
     if (!(accessKeyId + sessionToken).matches("\\p{Graph}*")) {
       throw new ConfigException(
@@ -56,13 +62,19 @@ public record BucketAccess(
         key.strip());
   }
 
+  /** Reads a shell's assignments, or AWS's own layout, of which it takes the default profile. */
   private static Map<String, String> variablesIn(Path file) {
-    return TextFiles.readSecret(file)
-        .lines()
-        .map(line -> line.split("=", 2))
-        .filter(sides -> sides.length == 2)
-        .collect(
-            Collectors.toMap(sides -> sides[0].strip(), sides -> sides[1], (first, last) -> last));
+    Map<String, String> variables = new HashMap<>();
+    boolean wanted = true;
+    for (String line : TextFiles.readSecret(file).lines().map(String::strip).toList()) {
+      Matcher assignment = ASSIGNMENT.matcher(line);
+      if (line.startsWith("[")) {
+        wanted = line.startsWith("[default]");
+      } else if (wanted && assignment.matches()) {
+        variables.put(assignment.group("name").toUpperCase(Locale.ROOT), assignment.group("value"));
+      }
+    }
+    return variables;
   }
 
   @Override

@@ -204,7 +204,7 @@ final class ConfigReader {
   }
 
   private static List<String> names(String text) {
-    return Stream.of(text.split(",", -1)).map(ConfigReader::name).toList();
+    return Stream.of(text.split("\\s*,\\s*", -1)).map(ConfigReader::name).toList();
   }
 
   private NodeConfig.Peer peer(ConfigTable table, Member self) {

@@ -144,6 +144,15 @@ public final class ClusterSetup {
       throw new ConfigException(
           "Name from 1 to %s %ss, not %s".formatted(http.size(), key, names.size()));
     }
+    Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (String name : names) {
+      String first = spellings.computeIfAbsent(name, itself -> itself);
+      if (!first.equals(name)) {
+        throw new ConfigException(
+            "The %ss %s and %s differ only in case, and would count as two"
+                .formatted(key, first, name));
+      }
+    }
     labels.put(key, List.copyOf(names));
     return this;
   }
