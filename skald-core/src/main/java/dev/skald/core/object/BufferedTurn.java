@@ -76,6 +76,7 @@ final class BufferedTurn implements Turn<Object> {
   private boolean deletes;
   private boolean storesResult;
   private boolean isUndo;
+  private boolean isQuery;
   private boolean holdsUpDeploy;
   private @Nullable TurnEntries entries;
 
@@ -112,7 +113,10 @@ final class BufferedTurn implements Turn<Object> {
     return guard.vital(() -> loop == null ? context.user.useShard(use) : loop.call(use));
   }
 
-  /** Runs the handler on this thread. Nothing that it catches or throws hides a failure of ours. */
+  /**
+   * Runs the handler on this thread. Nothing that it catches or throws hides a failure of ours.
+   * Unless it is a query, a turn that has read a value in part decides nothing, however it ends.
+   */
   Object run(Turns.Invocation invocation, Object state) throws Refusal, Failure {
     guard.open();
     try {
@@ -120,6 +124,9 @@ final class BufferedTurn implements Turn<Object> {
     } finally {
       guard.close();
       guard.requireSound();
+      if (!isQuery) {
+        unknownFields.requireNoneLost();
+      }
     }
   }
 
@@ -152,6 +159,11 @@ final class BufferedTurn implements Turn<Object> {
   /** The time as of which it replaces schedules. A late firing acts as a punctual one would. */
   long actsAt() {
     return dueAt == null ? now : dueAt.toEpochMilli();
+  }
+
+  /** Marks the turn as a query, which may answer from the part of a value that this build reads. */
+  void answersQuery() {
+    isQuery = true;
   }
 
   /** Marks the turn as a saga's step, whose result must be fit to read back. */

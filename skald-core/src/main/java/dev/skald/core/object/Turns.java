@@ -171,6 +171,10 @@ final class Turns {
       throws Refusal, Failure {
     ObjectModel model = requireNonNull(context.catalog.object(handler.owner()));
     BufferedTurn turn = new BufferedTurn(context, object, slow.timeOfTurn(object.address));
+    boolean isQuery = handler.kind() == Handler.Kind.QUERY;
+    if (isQuery) {
+      turn.answersQuery();
+    }
     context.counters.turn(object.address);
     // Off the loop, the row may change under it.
     int version = object.version;
@@ -189,7 +193,7 @@ final class Turns {
                     "the result", encodeResult(handler, reply, turn), Request.MAX_BODY);
             returned = reply.state();
           }
-          if (handler.kind() == Handler.Kind.QUERY) {
+          if (isQuery) {
             // It stores nothing, so it can lose nothing.
             return new Done(model, state, result, List.of(), turn);
           }

@@ -31,8 +31,8 @@ public final class UnknownFields {
     return (open + (open.length() > 1 ? "," : "") + kept + "}").getBytes(UTF_8);
   }
 
-  /** Stops a turn from writing if that could erase something. */
-  void requireNoneLost() {
+  /** Stops a turn whose write could erase something, or whose refusal may come of its absence. */
+  public void requireNoneLost() {
     if (lost != null) {
       throw new UnreadableException(
           Excerpt.of(lost, MAX_SHOWN)
