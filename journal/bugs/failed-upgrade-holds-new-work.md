@@ -14,4 +14,6 @@
 
 **Siblings** (read). An `announce` that fails after an earlier one does the same. `Preflight.withdrawAfter` hides its own failure in a suppressed exception. While the announcement stands, `Peers.isUpgrading` is true, so backups to a bucket hold no code.
 
-**Open.**
+**Fix.** `UpgradeCheck.run` withdraws the build after any failure, and so does a roll that fails with an unchecked exception. If the directory can't be reached for that, the command says that the hold stands and how to end it.
+
+**Test.** `UpgradeFailureTest`.

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /** Asks a new build what it has, and a running cluster whether that will do. */
@@ -24,9 +25,11 @@ public final class Preflight implements UpgradeCheck.Cluster {
   private static final long LEAST_START_MILLIS = 60_000;
 
   private final DirectoryClient directory;
+  private final Consumer<String> warn;
 
-  public Preflight(DirectoryClient directory) {
+  public Preflight(DirectoryClient directory, Consumer<String> warn) {
     this.directory = directory;
+    this.warn = warn;
   }
 
   /** Runs the node's main class as far as its call of Skald, which then writes the manifest. */
@@ -109,12 +112,14 @@ public final class Preflight implements UpgradeCheck.Cluster {
     }
   }
 
-  /** Lets the nodes go back to using all that they have, since the upgrade has failed. */
-  public void withdrawAfter(IOException failure) {
+  @Override
+  public void withdrawAfter(Exception failure) {
     try {
       directory.withdraw();
     } catch (IOException another) {
-      failure.addSuppressed(another);
+      warn.accept(
+          "The new build could not be withdrawn (%s). Work that it lacks may be refused for an hour, or until POST /v1/admin/builds/withdraw."
+              .formatted(another.getMessage()));
     }
   }
 

@@ -146,13 +146,13 @@ public final class UpgradeCommand extends RollingCommand {
       throws IOException, InterruptedException {
     requireSameSchemes(local);
     try (DirectoryClient directory = new DirectoryClient(local.file(), plainHttp)) {
-      Preflight preflight = new Preflight(directory);
+      Preflight preflight = new Preflight(directory, this::warn);
       directory.requireSupportedFormat();
       check(preflight, after);
       boolean everywhere;
       try {
         everywhere = replaceAll(local, after, progress);
-      } catch (IOException failure) {
+      } catch (IOException | RuntimeException failure) {
         preflight.withdrawAfter(failure);
         throw failure;
       }
@@ -229,7 +229,7 @@ public final class UpgradeCommand extends RollingCommand {
       }
     } catch (UpgradeCheck.Refused refused) {
       String remedy =
-          " With --force, work that it can't do waits for a build that can, and is listed as stalled. No node runs a changed placement.";
+          " With --force, work that it can't do waits for a build that can, and is listed as stalled.";
       throw new IOException(
           "The new code was not deployed. " + refused.getMessage() + (force ? "" : remedy),
           refused);

@@ -23,6 +23,11 @@ public final class UpgradeCheck {
 
     void withdraw();
 
+    /** Ends the hold on new work, since the upgrade will not go on. */
+    default void withdrawAfter(Exception failure) {
+      withdraw();
+    }
+
     /** One page of {@code {"needs": [{"part", "count"}], "next"}}. */
     JsonNode needs(String cursor);
 
@@ -69,9 +74,9 @@ public final class UpgradeCheck {
             Math.max(firmTimeoutMillis, deadline - cluster.millis()), firmTimeoutMillis, missing);
       }
       drainFirmly(firmTimeoutMillis, firmTimeoutMillis, part -> true);
-    } catch (Refused refused) {
-      cluster.withdraw();
-      throw refused;
+    } catch (RuntimeException failure) {
+      cluster.withdrawAfter(failure);
+      throw failure;
     }
   }
 
