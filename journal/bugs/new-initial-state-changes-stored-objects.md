@@ -14,4 +14,8 @@
 
 **Siblings** (read). A changed `@Added` should do the same to stored states, collections' values and waiting messages. During the roll, the answer depends on which node leads. An initial state that is built from a setting or the clock needs no deploy at all.
 
-**Open.**
+**Fix.** A manifest now has hashes of what its build gives to absent fields, from the initial state or from `@Added` (`Defaults`). The directory refuses a build that gives something else than a running one, for a field that some stored shape lacks. `@Added` with the former value lets the initial state change. [The design](../check-and-reader.md) has the options.
+
+**Not covered.** A setting that changes an initial state at a plain restart, and the one deploy that leaves 0.6.0, whose manifests have no hashes. A stopped cluster's upgrade compares only fields with `@Added`.
+
+**Test.** `DefaultsTest`.

@@ -14,4 +14,8 @@
 
 **Siblings.** A renamed field passes too, but its objects then fail and are listed, and a rollback mends them (one run). A node that is restarted on such a build with no `upgrade` at all should read the collection as empty as well (read).
 
-**Open.**
+**Fix.** `BuildComparison` now makes the running cluster's comparison with the last build's schema (`Schema.unreadableByNext`). It can't tell a rollback from a removal, so it lets an optional field of stored work go, which at worst waits and is listed.
+
+**Not covered.** The record of all builds is in the directory's store, which the command does not open. A node that is restarted on a build with no `upgrade` is not checked.
+
+**Test.** `SchemaTest.theLastBuildAloneShowsARenameButBarsNoRollback`, and the check.

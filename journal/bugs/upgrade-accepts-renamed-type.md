@@ -14,4 +14,8 @@
 
 **Siblings** (read). `RestoreCheck` uses the same comparison for `restore --classpath`. A type that is only removed keeps its data on the disks, where no handler can delete it. A renamed saga type would free its used ids.
 
-**Open.**
+**Fix.** The rule for collections now covers object types (`Schema.statesReplacedBy`): a build that lacks a type which the cluster has had, and adds one, is refused. A forced deploy records the loss, so it bars no later build.
+
+**Cost.** A cluster that has ever dropped a type needs `--force` once when it next adds one, or must keep the old type declared. Matching the two by shape was rejected, since a rename may come with a new field. Sagas may still be renamed: a new name with new ids is how one is retired.
+
+**Test.** `SchemaTest.soMayAnObjectType`.

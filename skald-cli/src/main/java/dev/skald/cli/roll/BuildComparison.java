@@ -3,17 +3,19 @@ package dev.skald.cli.roll;
 import dev.skald.cli.local.ClusterFile;
 import dev.skald.cli.local.Preflight;
 import dev.skald.model.deploy.Manifest;
+import dev.skald.model.deploy.Schema;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.storage.folder.DataFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Compares the build that takes over a stopped cluster with the one before, since a running saga
- * has not stored an input or a result that the new build adds.
+ * Compares the build that takes over a stopped cluster with the one before. It must read what that
+ * has stored, and a running saga has not stored an input or a result that it adds.
  */
 final class BuildComparison {
   /** Earlier builds don't describe their inputs and results. */
@@ -49,6 +51,13 @@ final class BuildComparison {
       throw new IOException(
           "The new code was not installed. Running sagas may have had no result from %s, which now has one. Give it another name and its plans another version, or deploy this change while the cluster runs, where its sagas can be checked."
               .formatted(String.join(" or ", steps)));
+    }
+    List<String> obstacles = new ArrayList<>(old.schema().unreadableByNext(next.schema()));
+    obstacles.addAll(old.defaultsChangedIn(next, Schema.empty().union(old.schema())));
+    if (!obstacles.isEmpty()) {
+      throw new IOException(
+          "The new code was not installed. %s --force installs it unchecked."
+              .formatted(String.join(" ", obstacles)));
     }
   }
 }

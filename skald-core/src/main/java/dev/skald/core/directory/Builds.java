@@ -34,6 +34,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -68,6 +69,10 @@ public final class Builds {
   private final Context context;
   private final Map<Integer, Long> digestByNode = new TreeMap<>();
   private final Map<Long, Manifest> manifests = new HashMap<>();
+
+  /** Each manifest's {@link Manifest#identity}, by its digest. */
+  private final Map<Long, Long> identities = new HashMap<>();
+
   private final Map<Integer, Long> retentionByNode = new HashMap<>();
   private final Map<Integer, Long> revisionByNode = new HashMap<>();
 
@@ -102,7 +107,10 @@ public final class Builds {
       agree(agreement.revised(least, agreement.placements(), agreement.routes()));
     }
     place(allWritten.byWholeKey());
-    record(context.env.node(), context.env.catalog().digest(), context.env.catalog().manifest());
+    record(
+        context.env.node(),
+        context.env.catalog().manifestDigest(),
+        context.env.catalog().manifest());
     if (context.shard.nodes().size() == 1) {
       update(Set.of(context.env.node())); // Alone, it need not wait for any report.
     }
@@ -225,12 +233,13 @@ public final class Builds {
       put(BUILD, digest, manifest.toJson());
       place(Placements.of(manifest.parts()));
       Schema schema = manifest.schema();
-      boolean forced = next != null && next.forced() && next.digest() == digest;
+      boolean forced = next != null && next.forced() && identityOf(next) == identityOf(digest);
       setAllWritten(
           forced ? allWritten.withCollectionsReplacedBy(schema) : allWritten.union(schema));
     }
     if (before != null && !digestByNode.containsValue(before)) {
       manifests.remove(before);
+      identities.remove(before);
       context.rows.delete(key(BUILD, before));
     }
     if (next != null) {
@@ -240,7 +249,7 @@ public final class Builds {
 
   /** Brings the agreement up to date. {@code nodes} are those that may yet lead a shard. */
   void update(Set<Integer> nodes) {
-    if (next != null && allRun(nodes, next.digest())) {
+    if (next != null && allRun(nodes, identityOf(next))) {
       Schema deployed = next.build().schema();
       if (next.forced() && !allWritten.unreadableBy(deployed).isEmpty()) {
         // The operator is not asked about the same data again.
@@ -333,8 +342,18 @@ public final class Builds {
     context.afterCommit(() -> context.env.clusterMap().learn(later));
   }
 
-  private boolean allRun(Set<Integer> nodes, long digest) {
-    return nodes.stream().allMatch(node -> Long.valueOf(digest).equals(digestByNode.get(node)));
+  private boolean allRun(Set<Integer> nodes, long identity) {
+    return nodes.stream()
+        .map(digestByNode::get)
+        .allMatch(digest -> digest != null && identityOf(digest) == identity);
+  }
+
+  private long identityOf(long digest) {
+    return identities.computeIfAbsent(digest, key -> requireNonNull(manifests.get(key)).identity());
+  }
+
+  private long identityOf(Next announced) {
+    return identities.computeIfAbsent(announced.digest(), key -> announced.build().identity());
   }
 
   private List<Manifest> buildsOf(Collection<Integer> nodes) {
@@ -409,7 +428,10 @@ public final class Builds {
     if (!unroutable.isEmpty()) { // Its nodes could start no such saga.
       throw new Failure(ResultCode.CONFLICT, String.join(" ", unroutable));
     }
-    List<String> obstacles = allWritten.unreadableBy(word.build().schema());
+    Set<String> obstacles = new LinkedHashSet<>(allWritten.unreadableBy(word.build().schema()));
+    for (Manifest running : buildsOf(counted)) {
+      obstacles.addAll(running.defaultsChangedIn(word.build(), allWritten));
+    }
     if (!obstacles.isEmpty() && !word.force()) {
       throw new Failure(ResultCode.CONFLICT, String.join(" ", obstacles));
     }
@@ -442,14 +464,15 @@ public final class Builds {
         (node, digest) -> {
           if (counted.contains(node)) {
             int format = requireNonNull(manifests.get(digest)).format();
-            nodes.add(new BuildsView.Node(node, HexFormat.of().toHexDigits(digest), format));
+            nodes.add(
+                new BuildsView.Node(node, HexFormat.of().toHexDigits(identityOf(digest)), format));
           }
         });
     boolean heard =
         live != null
             && live.stream()
                 .allMatch(n -> revisionByNode.getOrDefault(n, 0L) >= agreement.revision());
-    String announced = next == null ? null : HexFormat.of().toHexDigits(next.digest());
+    String announced = next == null ? null : HexFormat.of().toHexDigits(identityOf(next));
     return new BuildsView(
         agreement.format(),
         heard,

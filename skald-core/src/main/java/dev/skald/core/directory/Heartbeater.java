@@ -175,7 +175,8 @@ public final class Heartbeater {
     }
     byte[] manifest = manifestWanted ? env.catalog().manifest().toJson() : Bytes.EMPTY;
     BuildReport build =
-        new BuildReport(env.catalog().digest(), manifest, env.clusterMap().agreement().revision());
+        new BuildReport(
+            env.catalog().manifestDigest(), manifest, env.clusterMap().agreement().revision());
     Map<Integer, Leadership> leaderships = owner.leaderships();
     long now = loop.millis();
     int mostIdle = env.clusterMap().agreement().writes(Format.V7) ? Integer.MAX_VALUE : 1;

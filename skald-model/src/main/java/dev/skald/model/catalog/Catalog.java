@@ -55,6 +55,7 @@ public final class Catalog {
   private final KeptResults keptResults;
   private final Manifest manifest;
   private final long digest;
+  private final long manifestDigest;
   private final long indexStamp;
   private final long code;
   private final ClassPath classPath;
@@ -111,7 +112,8 @@ public final class Catalog {
     sagas.keySet().forEach(this::indexSagas);
     objects.values().forEach(this::hashAnswers);
     manifest = describe(format);
-    digest = manifest.digest();
+    digest = manifest.identity();
+    manifestDigest = manifest.digest();
     indexStamp = stampOf(classPath.forIndexes());
   }
 
@@ -295,6 +297,11 @@ public final class Catalog {
   /** That of the {@link #manifest}. */
   public long digest() {
     return digest;
+  }
+
+  /** What a node reports to the directory. It may differ between the nodes of one build. */
+  public long manifestDigest() {
+    return manifestDigest;
   }
 
   /**

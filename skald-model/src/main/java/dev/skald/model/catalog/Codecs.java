@@ -9,6 +9,7 @@ import dev.skald.model.json.Json;
 import dev.skald.model.value.IgnoredComponentException;
 import dev.skald.model.value.StoredType;
 import dev.skald.model.value.UnstorableException;
+import dev.skald.model.value.ValueClassException;
 import dev.skald.model.value.ValueCodec;
 import dev.skald.model.value.ValueCodec.Migration;
 import dev.skald.model.value.ValueCodec.Role;
@@ -81,7 +82,18 @@ final class Codecs {
   Codec<Object> ofExposedResult(JavaType type) {
     try {
       return codec(type, Role.COMMAND_RESULT);
-    } catch (IgnoredComponentException refused) {
+    } catch (IgnoredComponentException | ValueClassException refused) {
+      throw refused;
+    } catch (IllegalArgumentException onlyForClients) {
+      return codecIfStorable(type, Role.COMMAND_RESULT);
+    }
+  }
+
+  /** The same for a query, whose result is never stored. */
+  Codec<Object> ofQueryResult(JavaType type) {
+    try {
+      return codec(type, Role.COMMAND_RESULT);
+    } catch (ValueClassException refused) {
       throw refused;
     } catch (IllegalArgumentException onlyForClients) {
       return codecIfStorable(type, Role.COMMAND_RESULT);
@@ -130,9 +142,9 @@ final class Codecs {
   /** Only a whole value has a header, so a migrated record inside another would be misread. */
   private ValueCodec whole(ValueCodec codec) {
     for (StoredType part : codec.model().descendants()) {
-      // A state's migration converts the whole state, and so any copies of it that it holds.
-      if (has(part.type())
-          || (states.containsKey(part.type()) && part.type() != codec.model().type())) {
+      // A migration converts the whole value, and so any of its own kind that it holds.
+      if ((has(part.type()) || states.containsKey(part.type()))
+          && part.type() != codec.model().type()) {
         throw new IllegalArgumentException(
             "%s has a migration, but is also stored inside %s, where it would not be applied. Migrate the whole value instead."
                 .formatted(part.type().getName(), codec.model().type().getName()));

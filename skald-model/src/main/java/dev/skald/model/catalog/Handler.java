@@ -89,7 +89,7 @@ public record Handler(
     return switch (kind) {
       case COMMAND ->
           exposed ? codecs.ofExposedResult(result) : codecs.codec(result, Role.COMMAND_RESULT);
-      case QUERY -> codecs.codecIfStorable(result, Role.COMMAND_RESULT);
+      case QUERY -> codecs.ofQueryResult(result);
       case STEP_WITH_RESULT -> codecs.codec(result, Role.STEP_RESULT);
       default -> codecs.codec(result, Role.MESSAGE);
     };

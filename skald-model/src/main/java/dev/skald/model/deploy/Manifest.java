@@ -2,6 +2,7 @@ package dev.skald.model.deploy;
 
 import dev.skald.model.json.Json;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import java.util.List;
 import java.util.SortedSet;
 
@@ -70,6 +71,24 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
     return need.startsWith(Parts.NO_RESULT)
         ? !hasResult(need.substring(Parts.NO_RESULT.length()))
         : need.startsWith(Parts.UNNAMED) || Parts.include(parts, need);
+  }
+
+  /**
+   * Why {@code next} would give other values than this build to the fields that have been added
+   * since some of what is {@code written} was stored, a sentence each.
+   */
+  public List<String> defaultsChangedIn(Manifest next, Schema written) {
+    // Earlier releases do not describe their defaults.
+    return Math.min(format, next.format) < Format.V7
+        ? List.of()
+        : written.defaultsChangedBy(schema, next.schema);
+  }
+
+  /**
+   * Equal on all the nodes of a build, even if its initial states come of settings or the clock.
+   */
+  public long identity() {
+    return new Manifest(format, parts, schema.withoutDefaults()).digest();
   }
 
   /** Equal for builds that differ in nothing that a manifest lists. */

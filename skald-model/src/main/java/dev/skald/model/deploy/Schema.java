@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The forms of data that a build reads and writes, or that any of a cluster's builds has written.
@@ -33,7 +34,9 @@ public record Schema(
   /** As long as {@link #RESULT}, since {@link #commandsUnreadableBy} cuts off either. */
   private static final String DUTIES = "the duties of ";
 
-  /** Marks a collection that a forced build has replaced, until some build has it again. */
+  /**
+   * Marks a collection or a state that a forced build has replaced, until some build has it again.
+   */
   private static final String GIVEN_UP = "the loss of ";
 
   /** The most paths that one sentence names. */
@@ -58,7 +61,8 @@ public record Schema(
    *
    * @param versions the ids of its shapes after each number of migrations. A build has one for
    *     each, and a cluster's schema has all that were written.
-   * @param initial for each version in a build, the paths at which its initial state has a record
+   * @param initial for each version in a build, the paths at which its initial state has a record,
+   *     and the notes of its {@link Defaults}
    */
   public record Value(Use use, List<SortedSet<String>> versions, List<SortedSet<String>> initial) {}
 
@@ -127,6 +131,9 @@ public record Schema(
       Codec<?> then = codec.earlier(version);
       versions.add(new TreeSet<>(Set.of(ShapeGraph.add(then.model(), shapes))));
       initial.add(new TreeSet<>());
+      if (then.model() != null) {
+        initial.getLast().addAll(Defaults.notesOf(then.stored()));
+      }
       if (use == Use.STATE) {
         ShapeGraph.addRecordPaths(
             then.stored().model(), then.stored().initial(), "", initial.getLast());
@@ -241,13 +248,16 @@ public record Schema(
 
   private boolean isReadBy(Schema build, String what) {
     Value next = build.values.get(what);
-    return next == null || (!lacksMigrations(what, next) && obstacles(what, next, build).isEmpty());
+    return next == null
+        || (!lacksMigrations(what, next) && obstacles(what, next, build, false).isEmpty());
   }
 
-  /** This schema with a forced build, whose added collections are known to be no renames. */
+  /**
+   * This schema with a forced build, whose added collections and types are known to be no renames.
+   */
   public Schema withCollectionsReplacedBy(Schema build) {
     Schema all = union(build);
-    collectionsReplacedBy(build)
+    Stream.concat(collectionsReplacedBy(build).stream(), statesReplacedBy(build).stream())
         .forEach(what -> all.addWritten(GIVEN_UP + what, Use.MESSAGE, 0, Set.of()));
     return all;
   }
@@ -257,7 +267,7 @@ public record Schema(
     Schema rest = union(empty());
     build.values.forEach(
         (what, next) -> {
-          if (lacksMigrations(what, next) || !obstacles(what, next, build).isEmpty()) {
+          if (lacksMigrations(what, next) || !obstacles(what, next, build, false).isEmpty()) {
             rest.values.remove(what);
           }
         });
@@ -290,6 +300,18 @@ public record Schema(
    * sentence each. Commands' results are left to {@link #commandsUnreadableBy}.
    */
   public List<String> unreadableBy(Schema build) {
+    return unreadableBy(build, false);
+  }
+
+  /**
+   * As {@link #unreadableBy(Schema)}, where this is the last build's schema. The earlier builds are
+   * not known, so the next may be one of them.
+   */
+  public List<String> unreadableByNext(Schema build) {
+    return empty().union(this).unreadableBy(build, true);
+  }
+
+  private List<String> unreadableBy(Schema build, boolean mayGoBack) {
     List<String> reasons = new ArrayList<>();
     migrated.forEach(
         (name, record) -> {
@@ -303,7 +325,7 @@ public record Schema(
           if (next.use == Use.COMMAND_RESULT) {
             return;
           } else if (!lacksMigrations(what, next)) {
-            reasons.addAll(obstacles(what, next, build));
+            reasons.addAll(obstacles(what, next, build, mayGoBack));
           } else if (next.use == Use.STATE || !namedRecords) {
             reasons.addFirst(lacksMigration(what, written(what).size() - 1));
           }
@@ -313,7 +335,77 @@ public record Schema(
           "It lacks %s and adds another collection, which may be a rename. Keep the old one's Keyed."
               .formatted(lacked));
     }
+    for (String lacked : statesReplacedBy(build)) {
+      reasons.add(
+          "It lacks %s and adds another object type, which may be a rename. Keep the old type under its name."
+              .formatted(lacked));
+    }
     return reasons;
+  }
+
+  /**
+   * Why {@code build} would read what has been written in these forms otherwise than {@code
+   * running} does, though it can read it.
+   */
+  List<String> defaultsChangedBy(Schema running, Schema build) {
+    List<String> reasons = new ArrayList<>();
+    build.values.forEach(
+        (what, next) -> {
+          int versions =
+              Math.min(
+                  Math.min(next.versions.size(), written(what).size()),
+                  running.written(what).size());
+          for (int version = 0; version < versions; version++) {
+            List<Defaults.Version> stored =
+                written(what).get(version).stream()
+                    .map(id -> new Defaults.Version(shapes, id, Set.of()))
+                    .toList();
+            add(
+                reasons,
+                "It changes what stored values get for an added field of %s at %s. Give that field its former value with @Added.",
+                what,
+                Defaults.changed(
+                    running.version(what, version), build.version(what, version), stored));
+          }
+        });
+    return reasons;
+  }
+
+  private Defaults.Version version(String what, int version) {
+    Value value = requireNonNull(values.get(what));
+    return new Defaults.Version(
+        shapes, value.versions.get(version).first(), value.initial.get(version));
+  }
+
+  /** A build's schema, less what may come of a setting or the clock. */
+  Schema withoutDefaults() {
+    SortedMap<String, Value> bare = new TreeMap<>();
+    values.forEach(
+        (what, value) -> {
+          List<SortedSet<String>> paths = new ArrayList<>();
+          for (SortedSet<String> entries : value.initial) {
+            paths.add(new TreeSet<>(entries));
+            paths.getLast().removeIf(Defaults::isNote);
+          }
+          bare.put(what, new Value(value.use, value.versions, paths));
+        });
+    return new Schema(shapes, bare, migrated);
+  }
+
+  /** The object types' states that {@code build} lacks, if it adds a type. */
+  private List<String> statesReplacedBy(Schema build) {
+    return build.statesLackedBy(this).isEmpty()
+        ? List.of()
+        : statesLackedBy(build).stream()
+            .filter(what -> !values.containsKey(GIVEN_UP + what))
+            .toList();
+  }
+
+  private List<String> statesLackedBy(Schema other) {
+    return byWholeKey().byPrefix().keySet().stream()
+        .map(Schema::stateOf)
+        .filter(what -> !other.values.containsKey(what))
+        .toList();
   }
 
   /** The collections that {@code build} lacks, of the object types to which it adds one. */
@@ -342,11 +434,19 @@ public record Schema(
   }
 
   /** A value is migrated only when it is next used, so every version may still be stored. */
-  private List<String> obstacles(String what, Value next, Schema build) {
+  private List<String> obstacles(String what, Value next, Schema build, boolean mayGoBack) {
     List<String> reasons = new ArrayList<>();
     List<SortedSet<String>> written = written(what);
     for (int version = 0; version < written.size(); version++) {
       ShapeChange change = new ShapeChange(this, written.get(version), build, next, version);
+      boolean goesBack = written.get(version).containsAll(next.versions.get(version));
+      if (!goesBack) {
+        add(
+            reasons,
+            "It drops an @Added of %s at %s, which gives stored values that field. Keep it, in a migration's old type too.",
+            what,
+            change.forgotten);
+      }
       if (version < next.versions.size() - 1) {
         change.unreadable.addAll(change.unknown);
         String old = "migration " + (version + 1) + " of " + what;
@@ -361,12 +461,11 @@ public record Schema(
               change.dropped);
         } else {
           // An optional field may never have been filled, so it does not bar a rollback.
-          boolean goesBack = written.get(version).containsAll(next.versions.get(version));
           add(
               reasons,
               "It lacks a stored field of %s at %s, so work that has a value there would wait. Keep the field, or add an Unknown or a migration.",
               what,
-              goesBack ? change.droppedValues : change.dropped);
+              goesBack || mayGoBack ? change.droppedValues : change.dropped);
           add(
               reasons,
               "It adds an optional field with @Added to %s at %s, and the older build would take an empty one for that value. Drop the @Added, or make the field required.",

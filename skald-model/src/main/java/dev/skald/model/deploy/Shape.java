@@ -12,7 +12,7 @@ import java.util.SortedSet;
  * @param parts the ids of what it holds: a record's fields by name, a choice's members by tag, and
  *     otherwise under {@link #ITEM} and {@link #KEY}
  * @param names an enum's constants, those fields of a record that are {@code @Added}, or what a
- *     container demands of its members
+ *     container demands of its members. The other marks are constants of this class.
  */
 public record Shape(
     Kind kind, String type, SortedMap<String, String> parts, SortedSet<String> names) {
@@ -24,6 +24,18 @@ public record Shape(
 
   static final String SORTED = "(sorted)";
   static final String NO_NULLS = "(no nulls)";
+
+  /** Among the names of a single value that a {@code storeAs} converts. */
+  static final String CONVERTED = "(converted)";
+
+  /**
+   * Begins a record's name for a field whose stored form has an empty value, though its class has
+   * none.
+   */
+  static final String NOT_EMPTY = "(not empty) ";
+
+  /** Likewise for a field that work can't do without, since it has no zero and refuses null. */
+  static final String NOT_NULL = "(not null) ";
 
   /** The names are stored. */
   public enum Kind {
@@ -47,6 +59,14 @@ public record Shape(
     UNSTORABLE,
     /** An earlier release did not record what is here. */
     UNRECORDED
+  }
+
+  /** Whether the reader has an empty value for it. */
+  static boolean mayBeEmpty(Kind kind, String type) {
+    return switch (kind) {
+      case MAYBE, LIST, SET, MAP -> true;
+      default -> type.equals("byte[]");
+    };
   }
 
   boolean isRecord() {

@@ -35,13 +35,14 @@ final class ShapeChange {
           "double", "Double",
           "char", "Character");
 
-  private static final Set<Kind> MAY_BE_EMPTY = Set.of(Kind.MAYBE, Kind.LIST, Kind.SET, Kind.MAP);
+  /** The classes that an {@code Object} gives back for their JSON. */
+  private static final Set<String> PLAIN = Set.of("Boolean", "Integer", "String");
 
   private static final Set<Kind> SINGLE =
       Set.of(Kind.BOOLEAN, Kind.WHOLE, Kind.NUMBER, Kind.TEXT, Kind.ENUM);
 
   /** Two shapes are compared once, and again wherever the initial state has such a value. */
-  private record Visit(String written, String read, @Nullable String initialPath) {}
+  private record Visit(String written, String read, @Nullable String initialPath, boolean inKey) {}
 
   /**
    * What the reader can't read at all: another type, a constant or a tag that it lacks, a rename.
@@ -65,6 +66,9 @@ final class ShapeChange {
    */
   final SortedSet<String> ambiguous = new TreeSet<>();
 
+  /** The fields that some stored values lack, and that have lost their {@code @Added}. */
+  final SortedSet<String> forgotten = new TreeSet<>();
+
   private final Map<String, Shape> writtenShapes;
   private final Map<String, Shape> readShapes;
   private final Use use;
@@ -78,38 +82,46 @@ final class ShapeChange {
     readShapes = build.shapes();
     use = value.use();
     initial = value.initial().get(version);
-    written.forEach(id -> compare(id, value.versions().get(version).first(), ""));
+    written.forEach(id -> compare(id, value.versions().get(version).first(), "", false));
   }
 
-  private void compare(String writtenId, String readId, String path) {
+  /** {@code inKey} says that it is in a value by which a container finds or sorts its members. */
+  private void compare(String writtenId, String readId, String path, boolean inKey) {
     if (writtenId.equals(readId)) {
       return;
     }
     Shape written = requireNonNull(writtenShapes.get(writtenId));
     Shape read = requireNonNull(readShapes.get(readId));
-    if (written.kind() == Kind.UNRECORDED
-        || written.kind() == Kind.UNSTORABLE
-        || (readsAny(read) && written.kind() != Kind.MAYBE)) {
+    if (written.kind() == Kind.UNRECORDED || written.kind() == Kind.UNSTORABLE) {
       return;
+    } else if (inKey && mayMerge(written, read)) {
+      unreadable.add(path);
+    } else if (isRaw(read, "JsonNode") && written.kind() != Kind.MAYBE) {
+      return;
+    } else if (isRaw(read, "Object") && written.kind() != Kind.MAYBE) {
+      if (!isPlainJson(writtenId, new HashSet<>())) {
+        unreadable.add(path.isEmpty() ? "/" : path);
+      }
     } else if (read.kind() == Kind.MAYBE) {
-      compare(contentOf(writtenId, writtenShapes), contentOf(readId, readShapes), path);
+      compare(contentOf(writtenId, writtenShapes), contentOf(readId, readShapes), path, inKey);
     } else if (!fits(written, read)
         || mayBeNull(written, read)
         || keysChangeForm(written, read)
-        || holdsLess(written, read)) {
+        || holdsLess(written, read)
+        || sortsOtherwise(written, read)) {
       unreadable.add(path.isEmpty() ? "/" : path);
     } else if (written.kind() == Kind.ENUM && read.kind() == Kind.ENUM) {
       lacked(written.names(), read.names()).forEach(name -> unreadable.add(path + "/" + name));
     } else if (!written.parts().isEmpty() || read.isRecord()) {
       boolean inInitial =
           initial.stream().anyMatch(record -> (record + "/").startsWith(path + "/"));
-      if (visited.add(new Visit(writtenId, readId, inInitial ? path : null))) {
-        compareParts(written, read, path);
+      if (visited.add(new Visit(writtenId, readId, inInitial ? path : null, inKey))) {
+        compareParts(written, read, path, inKey);
       }
     }
   }
 
-  private void compareParts(Shape written, Shape read, String path) {
+  private void compareParts(Shape written, Shape read, String path, boolean inKey) {
     List<String> lacked = lacked(written.parts().keySet(), read.parts().keySet());
     if (read.isRecord()) {
       compareFields(written, read, lacked, path);
@@ -122,7 +134,7 @@ final class ShapeChange {
             (name, part) -> {
               String reader = read.parts().get(name);
               if (reader != null) {
-                compare(part, reader, path + "/" + name);
+                compare(part, reader, path + "/" + name, inKey || isKey(name, read));
               }
             });
   }
@@ -143,14 +155,20 @@ final class ShapeChange {
         }
       }
     }
+    for (String field : lacked(written.names(), read.names())) {
+      if (read.parts().containsKey(field)) {
+        forgotten.add(path + "/" + field);
+      }
+    }
     for (String field : added) {
       Shape value = requireNonNull(readShapes.get(read.parts().get(field)));
       boolean filled =
           initial.contains(path)
               || read.names().contains(field)
-              || MAY_BE_EMPTY.contains(value.kind())
-              || value.type().equals("byte[]");
-      if (!filled && rewritten && lacked.isEmpty()) {
+              || (Shape.mayBeEmpty(value.kind(), value.type())
+                  && !read.names().contains(Shape.NOT_EMPTY + field));
+      boolean takesZero = !rewritten && !read.names().contains(Shape.NOT_NULL + field);
+      if (!filled && !takesZero && lacked.isEmpty()) {
         unfilled.add(path + "/" + field);
       }
       if (!rewritten
@@ -195,8 +213,58 @@ final class ShapeChange {
     return SINGLE.contains(requireNonNull(shapes.get(map.parts().get(Shape.KEY))).kind());
   }
 
-  private static boolean readsAny(Shape read) {
-    return read.kind() == Kind.RAW && Set.of("Object", "JsonNode").contains(read.type());
+  private static boolean isKey(String part, Shape of) {
+    return of.kind() == Kind.MAP
+        ? part.equals(Shape.KEY)
+        : of.kind() == Kind.SET || (of.kind() == Kind.LIST && of.names().contains(Shape.SORTED));
+  }
+
+  /** Values that differed may be equal as JSON, or once one optional is left of two. */
+  private boolean mayMerge(Shape written, Shape read) {
+    return (read.kind() == Kind.RAW && !written.type().equals(read.type()))
+        || optionalsIn(written, writtenShapes) > optionalsIn(read, readShapes);
+  }
+
+  private static int optionalsIn(Shape shape, Map<String, Shape> shapes) {
+    return shape.kind() == Kind.MAYBE
+        ? 1 + optionalsIn(requireNonNull(shapes.get(shape.parts().get(Shape.ITEM))), shapes)
+        : 0;
+  }
+
+  /** Constants, times and ids have another order as text. */
+  private boolean sortsOtherwise(Shape written, Shape read) {
+    String member = read.kind() == Kind.MAP ? Shape.KEY : Shape.ITEM;
+    if (!read.names().contains(Shape.SORTED) || !written.names().contains(Shape.SORTED)) {
+      return false;
+    }
+    Shape from = requireNonNull(writtenShapes.get(written.parts().get(member)));
+    Shape to = requireNonNull(readShapes.get(read.parts().get(member)));
+    return to.type().equals("String") && !from.type().equals("String");
+  }
+
+  private static boolean isRaw(Shape shape, String type) {
+    return shape.kind() == Kind.RAW && shape.type().equals(type);
+  }
+
+  /** Whether an {@code Object} would hold the same values, and not a long as an Integer, say. */
+  private boolean isPlainJson(String id, Set<String> met) {
+    Shape shape = requireNonNull(writtenShapes.get(id));
+    return switch (shape.kind()) {
+      case RAW, ENUM, UNSTORABLE, UNRECORDED -> true;
+      case BOOLEAN, WHOLE, NUMBER, TEXT ->
+          shape.type().isEmpty() || PLAIN.contains(BOXES.getOrDefault(shape.type(), shape.type()));
+      case CHOICE -> false;
+      case MAYBE, LIST, SET, MAP, RECORD, OPEN_RECORD ->
+          !met.add(id)
+              || (hasTextKeys(shape)
+                  && shape.parts().values().stream().allMatch(part -> isPlainJson(part, met)));
+    };
+  }
+
+  private boolean hasTextKeys(Shape written) {
+    String key = written.kind() == Kind.MAP ? written.parts().get(Shape.KEY) : null;
+    return key == null
+        || Set.of(Kind.TEXT, Kind.ENUM).contains(requireNonNull(writtenShapes.get(key)).kind());
   }
 
   /** Whether every value of one is a value of the other, as far as their own level goes. */
@@ -205,19 +273,24 @@ final class ShapeChange {
     String from = BOXES.getOrDefault(written.type(), written.type());
     String to = BOXES.getOrDefault(read.type(), read.type());
     Kind kind = read.kind();
+    // The function of a storeAs does not expect another class's spelling.
+    boolean toText = to.equals("String") && !read.names().contains(Shape.CONVERTED);
     return switch (written.kind()) {
       case WHOLE, NUMBER ->
           vague
               ? kind == written.kind() || kind == Kind.NUMBER
               : from.equals(to) || widens(from, to);
       case TEXT ->
-          vague ? kind == Kind.TEXT || kind == Kind.ENUM : from.equals(to) || to.equals("String");
-      case ENUM -> kind == Kind.ENUM || to.equals("String");
+          vague
+              ? kind == Kind.TEXT || kind == Kind.ENUM
+              : from.equals(to) || (toText && !from.equals("byte[]"));
+      case ENUM -> kind == Kind.ENUM || toText;
       case LIST -> kind == Kind.LIST || (vague && kind == Kind.SET);
       case SET -> kind == Kind.LIST || kind == Kind.SET;
       case RECORD, OPEN_RECORD -> read.isRecord();
       case RAW -> from.equals(to);
-      case BOOLEAN, MAP, CHOICE -> kind == written.kind();
+      case BOOLEAN -> kind == Kind.BOOLEAN && (vague || from.equals(to));
+      case MAP, CHOICE -> kind == written.kind();
       case MAYBE, UNSTORABLE, UNRECORDED -> false;
     };
   }
@@ -227,7 +300,7 @@ final class ShapeChange {
         .anyMatch(chain -> chain.contains(from) && chain.indexOf(from) < chain.indexOf(to));
   }
 
-  private static String contentOf(String id, Map<String, Shape> shapes) {
+  static String contentOf(String id, Map<String, Shape> shapes) {
     Shape shape = requireNonNull(shapes.get(id));
     return shape.kind() == Kind.MAYBE
         ? contentOf(requireNonNull(shape.parts().get(Shape.ITEM)), shapes)

@@ -3,6 +3,7 @@ package dev.skald.model.deploy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.model.deploy.Shape.Kind;
+import dev.skald.model.value.KotlinRecords;
 import dev.skald.model.value.StoredType;
 import dev.skald.model.value.StoredType.Choice;
 import dev.skald.model.value.StoredType.Constants;
@@ -97,7 +98,15 @@ final class ShapeGraph {
 
   private Node nodeOf(StoredType type) {
     if (type instanceof Converted converted) {
-      return nodeOf(converted.stored());
+      Node stored = nodeOf(converted.stored());
+      if (stored.kind != Kind.TEXT) {
+        return stored;
+      }
+      Node marked = new Node();
+      marked.kind = stored.kind;
+      marked.type = stored.type;
+      marked.names.add(Shape.CONVERTED);
+      return marked;
     } else if (nodes.containsKey(type)) {
       return nodes.get(type);
     }
@@ -135,7 +144,7 @@ final class ShapeGraph {
             yield Kind.MAP;
           }
           case Struct struct -> {
-            struct.fields().forEach(field -> addField(field, node));
+            struct.fields().forEach(field -> addField(field, struct, node));
             yield struct.keepsUnknown() ? Kind.OPEN_RECORD : Kind.RECORD;
           }
           case Choice choice -> {
@@ -161,7 +170,7 @@ final class ShapeGraph {
     }
   }
 
-  private void addField(Field field, Node record) {
+  private void addField(Field field, Struct struct, Node record) {
     Node value = nodeOf(field.type());
     if (field.nullable()) {
       Node maybe = new Node();
@@ -172,6 +181,18 @@ final class ShapeGraph {
     record.parts.put(field.name(), value);
     if (field.added() != null) {
       record.names.add(field.name());
+    }
+    boolean empty = Shape.mayBeEmpty(value.kind, value.type);
+    if (empty && !field.nullable() && field.type() instanceof Converted) {
+      record.names.add(Shape.NOT_EMPTY + field.name());
+      empty = false;
+    }
+    Class<?> type = field.type().type();
+    if (!empty
+        && !type.isPrimitive()
+        && type != String.class
+        && KotlinRecords.isKotlin(struct.type())) {
+      record.names.add(Shape.NOT_NULL + field.name());
     }
   }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.Added;
 import dev.skald.api.Unknown;
 import dev.skald.model.value.Nullability;
+import dev.skald.model.value.TypeResolver;
 import java.lang.reflect.RecordComponent;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -60,9 +61,7 @@ public record RecordField(String name, JavaType type, boolean nullable, @Nullabl
                         .getTypeFactory()
                         .resolveMemberType(component.getGenericType(), record.getBindings()),
                     Nullability.isNullable(component),
-                    component.isAnnotationPresent(Added.class)
-                        ? component.getAnnotation(Added.class).value()
-                        : null))
+                    TypeResolver.addedOf(component)))
         .toList();
   }
 

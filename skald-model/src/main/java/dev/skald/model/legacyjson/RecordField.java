@@ -2,6 +2,7 @@ package dev.skald.model.legacyjson;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.Added;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
 import java.util.List;
@@ -54,9 +55,7 @@ record RecordField(String name, JavaType type, boolean nullable, @Nullable Strin
                         .getTypeFactory()
                         .resolveMemberType(component.getGenericType(), record.getBindings()),
                     component.getAnnotatedType().isAnnotationPresent(Nullable.class),
-                    component.isAnnotationPresent(Added.class)
-                        ? component.getAnnotation(Added.class).value()
-                        : null))
+                    addedOf(component)))
         .toList();
   }
 
@@ -68,5 +67,18 @@ record RecordField(String name, JavaType type, boolean nullable, @Nullable Strin
   /** Whether a client may leave it out. */
   boolean optional() {
     return nullable || OPTIONALS.contains(type.getRawClass());
+  }
+
+  /** Kotlin puts the annotation on the field alone. */
+  private static @Nullable String addedOf(RecordComponent component) {
+    Stream<AnnotatedElement> fields =
+        Stream.of(component.getDeclaringRecord().getDeclaredFields())
+            .filter(field -> field.getName().equals(component.getName()))
+            .map(AnnotatedElement.class::cast);
+    return Stream.concat(Stream.of(component), fields)
+        .flatMap(place -> Stream.ofNullable(place.getAnnotation(Added.class)))
+        .map(Added::value)
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -29,6 +29,7 @@ final class CollectionCoder extends Coder {
     isList = List.class.isAssignableFrom(declared);
     marksSorted =
         isSet
+            && Ordering.mayCompare(itemClass)
             && declared.isAssignableFrom(TreeSet.class)
             && !SortedSet.class.isAssignableFrom(declared);
   }

@@ -32,7 +32,9 @@ final class MapCoder extends Coder {
     hasTextKeys =
         (key instanceof ConvertedCoder converted ? converted.stored : key) instanceof LeafCoder;
     marksSorted =
-        declared.isAssignableFrom(TreeMap.class) && !SortedMap.class.isAssignableFrom(declared);
+        Ordering.mayCompare(keyClass)
+            && declared.isAssignableFrom(TreeMap.class)
+            && !SortedMap.class.isAssignableFrom(declared);
   }
 
   @Override

@@ -52,7 +52,9 @@ final class OptionalCoder extends Coder {
 
   @Override
   Object readPresent(ValueReader in) {
-    in.take(Marker.PRESENT);
+    if (in.take(Marker.PRESENT) && content instanceof TreeCoder tree && in.peek() == 'n') {
+      return holding(tree.readMarked(Marker.PRESENT, in)); // Stored before it was optional.
+    }
     if (in.lenient != null) {
       in.lenient.initial = contentOf(in.lenient.initial);
     }

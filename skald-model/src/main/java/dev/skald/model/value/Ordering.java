@@ -2,6 +2,7 @@ package dev.skald.model.value;
 
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -17,10 +18,17 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** How a collection or a map places its members, which {@code equals} does not compare. */
 final class Ordering {
   private Ordering() {}
+
+  /** Whether values of that class can have a natural order. */
+  static boolean mayCompare(Class<?> type) {
+    return Comparable.class.isAssignableFrom(type)
+        || !(Modifier.isFinal(type.getModifiers()) || JsonNode.class.isAssignableFrom(type));
+  }
 
   /** The class of its comparator, {@code Comparable} for the natural order, or null for none. */
   static @Nullable Class<?> of(Object container) {

@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -193,14 +194,25 @@ public final class TypeResolver {
 
   private static Field field(
       String name, int index, StoredType type, RecordComponent component, String place) {
-    Added added = component.getAnnotation(Added.class);
     return new Field(
         name,
         index,
         type,
         Nullability.isNullable(component),
-        added == null ? null : added.value(),
+        addedOf(component),
         getter(component, place));
+  }
+
+  /** The JSON in its {@code @Added}, which Kotlin puts on the field alone. */
+  public static @Nullable String addedOf(RecordComponent component) {
+    Added added = component.getAnnotation(Added.class);
+    try {
+      var field = component.getDeclaringRecord().getDeclaredField(component.getName());
+      added = added == null ? field.getAnnotation(Added.class) : added;
+    } catch (NoSuchFieldException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+    return added == null ? null : added.value();
   }
 
   /** Reads the field, since an accessor of the record's own may return something else. */

@@ -360,6 +360,54 @@ class SchemaTest {
   }
 
   @Test
+  void soMayAnObjectType() {
+    Schema wallets = of(WALLET);
+    Schema accounts = of(App.named("shop").object("account", WALLET));
+    Schema both = of(App.named("shop").object("wallet", WALLET).object("zip", new Zip("")));
+
+    assertThat(refusal(wallets, accounts)).contains("the state of wallet", "rename");
+    assertThat(refusal(wallets, both, wallets)).isEmpty();
+    assertThat(
+            Schema.empty()
+                .union(wallets)
+                .withCollectionsReplacedBy(accounts)
+                .unreadableBy(
+                    of(App.named("shop").object("account", WALLET).object("zip", new Zip("")))))
+        .as("once it was forced")
+        .isEmpty();
+  }
+
+  @Test
+  void theLastBuildAloneShowsARenameButBarsNoRollback() {
+    record Street(String zip, Optional<String> street) {}
+
+    assertThat(of(new Book()).unreadableByNext(of(new RenamedBook()))).hasSize(1);
+    assertThat(inputOf(Set.class, Street.class).unreadableByNext(inputOf(Set.class, Zip.class)))
+        .isEmpty();
+  }
+
+  record Kit(String name, List<Kit> parts) {}
+
+  record OldKit(String label, List<OldKit> parts) {
+    Kit converted() {
+      return new Kit(label, parts.stream().map(OldKit::converted).toList());
+    }
+  }
+
+  private static <I> App taking(Class<I> input) {
+    return App.named("shop")
+        .saga(
+            Saga.of("buy", input, plan -> plan.awaitSignal("paid", Pay.class, Duration.ofDays(1))));
+  }
+
+  @Test
+  void aRecordThatHoldsItsOwnKindMayBeMigrated() {
+    App migrated = taking(Kit.class).migration(Kit.class, OldKit.class, OldKit::converted);
+
+    assertThat(refusal(of(taking(OldKit.class)), of(migrated))).isEmpty();
+  }
+
+  @Test
   void oneThatWasReplacedByForceBarsNoLaterOne() {
     @SuppressWarnings("unused") // The catalog finds them.
     record Larger() {

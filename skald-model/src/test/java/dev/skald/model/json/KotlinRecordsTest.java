@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.api.App;
+import dev.skald.model.catalog.Catalog;
 import kotlin.Metadata;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,6 +53,53 @@ class KotlinRecordsTest {
         "shop"
       })
   record Customer(String nickname, long changes) {}
+
+  /** And this for {@code Hold(val lasts: kotlin.time.Duration)}. */
+  @Metadata(
+      mv = {2, 4, 0},
+      k = 1,
+      xi = 48,
+      d1 =
+          "\000\050\012\002\030\002\012\002\030\002\012\000\012\002\030\002\012\002\010\012"
+              + "\012\002\020\013\012\000\012\002\020\000\012\000\012\002\020\010\012\000\012\002"
+              + "\020\016\010\206\010\030\000\062\002\060\001\102\017\022\006\020\002\032\002\060"
+              + "\003\242\006\004\010\004\020\005\112\020\020\010\032\002\060\003\110\306\003\242"
+              + "\006\004\010\011\020\006\112\032\020\012\032\002\060\000\062\010\010\002\020\002"
+              + "\032\002\060\003\110\306\001\242\006\004\010\013\020\014\112\024\020\015\032\002"
+              + "\060\016\062\010\020\017\032\004\030\001\060\020\110\326\203\004\112\012\020\021"
+              + "\032\002\060\022\110\326\201\004\112\012\020\023\032\002\060\024\110\326\201\004"
+              + "\122\023\020\002\032\002\060\003\242\006\012\012\002\020\007\032\004\010\002\020"
+              + "\006",
+      d2 = {
+        "LHold;",
+        "Ljava/lang/Record;",
+        "lasts",
+        "Lkotlin/time/Duration;",
+        "<init>",
+        "(JLkotlin/jvm/internal/DefaultConstructorMarker;)V",
+        "()J",
+        "J",
+        "component1",
+        "component1-UwyO8pc",
+        "copy",
+        "copy-LRDsOJo",
+        "(J)LHold;",
+        "equals",
+        "",
+        "other",
+        "",
+        "hashCode",
+        "",
+        "toString",
+        ""
+      })
+  record Hold(long lasts) {}
+
+  @Test
+  void anApplicationWithAValueClassDoesNotStart() {
+    assertThatThrownBy(() -> new Catalog(App.named("shop").object("hold", new Hold(0))))
+        .hasMessageContainingAll("Hold.lasts", "kotlin.time.Duration", "value class");
+  }
 
   private final Codec<Customer> codec = Codec.of(Customer.class);
 

@@ -1,0 +1,236 @@
+package dev.skald.model.deploy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.model.json.Json;
+import dev.skald.model.value.Stored;
+import dev.skald.model.value.StoredType;
+import dev.skald.model.value.StoredType.Choice;
+import dev.skald.model.value.StoredType.Converted;
+import dev.skald.model.value.StoredType.Field;
+import dev.skald.model.value.StoredType.Mapping;
+import dev.skald.model.value.StoredType.Maybe;
+import dev.skald.model.value.StoredType.Sequence;
+import dev.skald.model.value.StoredType.Struct;
+import dev.skald.model.value.ValueCodec;
+import dev.skald.model.wire.Bytes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What a build gives to the fields that a stored value lacks. It does so at every read, so a build
+ * that gave anything else would change stored values with no turn.
+ *
+ * <p>A schema has a note for each place inside each such default: the field's path, the place's
+ * path within the field, and a hash of what is there. So a default whose record gains a field is
+ * still the same. A zero or an empty value has no note, since that is what a field gets otherwise.
+ */
+final class Defaults {
+  /** Begins a note, and parts its pieces. No path begins with it. */
+  private static final String MARK = "\t";
+
+  private static final String TAG = "@type";
+  private static final String MEMBER = "@value";
+
+  /** Sums, since a set's members come in no fixed order. */
+  private final Map<String, Long> hashes = new TreeMap<>();
+
+  private final Set<StoredType> entered = new HashSet<>();
+
+  private Defaults() {}
+
+  static List<String> notesOf(ValueCodec codec) {
+    Defaults defaults = new Defaults();
+    JsonNode initial =
+        codec.initial() == null ? null : treeOf(Stored.json(codec.write(codec.initial())));
+    defaults.findFields(codec.model(), initial, "");
+    List<String> notes = new ArrayList<>();
+    defaults.hashes.forEach(
+        (place, hash) -> notes.add(MARK + place + MARK + HexFormat.of().toHexDigits(hash)));
+    return notes;
+  }
+
+  static boolean isNote(String entry) {
+    return entry.startsWith(MARK);
+  }
+
+  /**
+   * The paths of the fields that some of {@code stored} values lack, and to which the two builds
+   * give different defaults.
+   */
+  static SortedSet<String> changed(Version before, Version after, List<Version> stored) {
+    SortedSet<String> fields = new TreeSet<>();
+    for (Version build : List.of(before, after)) {
+      for (String note : build.notes) {
+        if (isNote(note) && !(before.notes.contains(note) && after.notes.contains(note))) {
+          String[] pieces = note.split(MARK, -1);
+          String field = pieces[1];
+          String place = field + pieces[2];
+          if (before.at(place) != null
+              && after.at(place) != null
+              && stored.stream().anyMatch(value -> value.mayLack(field))) {
+            fields.add(field);
+          }
+        }
+      }
+    }
+    return fields;
+  }
+
+  /** One shape of a whole value, with its build's notes. */
+  record Version(Map<String, Shape> shapes, String id, Set<String> notes) {
+    private boolean mayLack(String field) {
+      int slash = field.lastIndexOf('/');
+      String name = field.substring(slash + 1);
+      Shape record = at(field.substring(0, slash));
+      return record != null && (!record.parts().containsKey(name) || record.names().contains(name));
+    }
+
+    private @Nullable Shape at(String path) {
+      String here = id;
+      for (String name : path.isEmpty() ? new String[0] : path.substring(1).split("/", -1)) {
+        here = contentOf(here).parts().get(name);
+        if (here == null) {
+          return null;
+        }
+      }
+      return contentOf(here);
+    }
+
+    private Shape contentOf(String shape) {
+      return requireNonNull(shapes.get(ShapeChange.contentOf(shape, shapes)));
+    }
+  }
+
+  /** {@code initial} is the part of the initial state at that path, if it has one. */
+  private void findFields(StoredType type, @Nullable JsonNode given, String path) {
+    JsonNode initial = given != null && given.isObject() ? given : null;
+    if (initial == null && (!holdsAdded(type) || !entered.add(type))) {
+      return;
+    }
+    switch (type) {
+      case Struct struct -> {
+        for (Field field : struct.fields()) {
+          String place = path + "/" + field.name();
+          JsonNode there = initial == null ? null : initial.get(field.name());
+          JsonNode absent = field.added() == null ? there : treeOf(field.added().getBytes(UTF_8));
+          hash(field.type(), absent, place + MARK, "");
+          findFields(field.type(), there, place);
+        }
+      }
+      case Choice choice ->
+          choice
+              .members()
+              .forEach(
+                  (tag, member) -> findFields(member, memberOf(initial, tag), path + "/" + tag));
+      case Maybe maybe -> findFields(maybe.content(), initial, path);
+      case Converted converted -> findFields(converted.stored(), initial, path);
+      case Sequence items -> findFields(items.item(), null, path + "/" + Shape.ITEM);
+      case Mapping map -> {
+        findFields(map.key(), null, path + "/" + Shape.KEY);
+        findFields(map.value(), null, path + "/" + Shape.ITEM);
+      }
+      default -> {}
+    }
+    if (initial == null) {
+      entered.remove(type);
+    }
+  }
+
+  private static boolean holdsAdded(StoredType type) {
+    return hasAdded(type) || type.descendants().stream().anyMatch(Defaults::hasAdded);
+  }
+
+  private static boolean hasAdded(StoredType type) {
+    return type instanceof Struct struct
+        && struct.fields().stream().anyMatch(field -> field.added() != null);
+  }
+
+  private static @Nullable JsonNode memberOf(@Nullable JsonNode choice, String tag) {
+    if (choice == null || !tag.equals(choice.path(TAG).asString(""))) {
+      return null;
+    }
+    return choice.has(MEMBER) ? choice.get(MEMBER) : choice;
+  }
+
+  /** {@code within} tells apart the items and entries that share a place. */
+  private void hash(StoredType type, @Nullable JsonNode value, String place, String within) {
+    if (value == null || value.isNull()) {
+      return;
+    }
+    String inside = place + "/" + Shape.ITEM;
+    switch (type) {
+      case Maybe maybe -> hash(maybe.content(), value, place, within);
+      case Converted converted -> hash(converted.stored(), value, place, within);
+      case Struct struct -> {
+        add(place, within, "{}");
+        for (Field field : struct.fields()) {
+          hash(field.type(), value.get(field.name()), place + "/" + field.name(), within);
+        }
+      }
+      case Choice choice -> {
+        add(place, within, value.path(TAG).asString(""));
+        choice
+            .members()
+            .forEach(
+                (tag, member) -> hash(member, memberOf(value, tag), place + "/" + tag, within));
+      }
+      case Sequence items -> {
+        for (int i = 0; i < value.size(); i++) {
+          add(place, within, "item");
+          hash(items.item(), value.get(i), inside, items.isSet() ? within : within + "/" + i);
+        }
+      }
+      case Mapping map when value.isObject() ->
+          value.forEachEntry(
+              (key, member) -> {
+                add(place, within, key);
+                hash(map.value(), member, inside, within + "/" + key);
+              });
+      case Mapping map -> {
+        for (JsonNode pair : value) {
+          add(place, within, "entry");
+          hash(map.key(), pair.get(0), place + "/" + Shape.KEY, within);
+          hash(map.value(), pair.get(1), inside, within);
+        }
+      }
+      default -> hashJson(value, place, within);
+    }
+  }
+
+  private void hashJson(JsonNode value, String place, String within) {
+    if (value.isContainer()) {
+      add(place, within, value.isArray() ? "[]" : "{}");
+      value.forEachEntry((key, member) -> hashJson(member, place, within + "/" + key));
+      for (int i = 0; value.isArray() && i < value.size(); i++) {
+        hashJson(value.get(i), place, within + "/" + i);
+      }
+      return;
+    }
+    // A number that is widened is spelt otherwise.
+    String text =
+        value.isNumber() ? value.decimalValue().stripTrailingZeros().toString() : value.toString();
+    if (!Set.of("0", "false", "\"\"").contains(text)) {
+      add(place, within, text);
+    }
+  }
+
+  private void add(String place, String within, String text) {
+    byte[] bytes = (within + MARK + text).getBytes(UTF_8);
+    hashes.merge(place, Bytes.hash(bytes, 0, bytes.length), Long::sum);
+  }
+
+  private static JsonNode treeOf(byte[] json) {
+    return Json.tree(Json.validText(json));
+  }
+}
