@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * How far a {@link Roll} has come. It is saved before and after each wave, for {@code --resume}.
@@ -47,6 +48,17 @@ public final class RollProgress {
     Path file = fileOf(dir, command);
     if (Folders.exists(file)) {
       Folders.move(file, fileOf(dir, ABANDONED + command));
+    }
+  }
+
+  /** The nodes that the command which this one replaced had stopped, or may have. */
+  static List<String> touchedByAbandoned(Path dir, String command) throws IOException {
+    try {
+      byte[] json = Files.readAllBytes(fileOf(dir, ABANDONED + command));
+      Saved saved = ClientJson.of(Saved.class).read(json);
+      return Stream.concat(saved.done.stream(), saved.begun.stream()).toList();
+    } catch (NoSuchFileException | BadJsonException unknown) {
+      return List.of();
     }
   }
 

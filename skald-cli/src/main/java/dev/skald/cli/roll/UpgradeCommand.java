@@ -241,6 +241,9 @@ public final class UpgradeCommand extends RollingCommand {
   private boolean replaceAll(LocalCluster local, ClusterFile after, RollProgress progress)
       throws IOException, InterruptedException {
     ClusterFile before = local.file();
+    if (words.isEmpty() && !before.separateHosts()) {
+      takeOverStopped(local, progress);
+    }
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (ClusterFile.Node node : before.nodes()) {
       if (!words.isEmpty() || local.startedByUp(node) || progress.isBegun(node.name())) {
@@ -265,6 +268,19 @@ public final class UpgradeCommand extends RollingCommand {
             }
           }
         });
+  }
+
+  /** A node that an unfinished upgrade has left down goes first, or no other could be spared. */
+  private void takeOverStopped(LocalCluster local, RollProgress progress) throws IOException {
+    List<String> touched = RollProgress.touchedByAbandoned(dir, "upgrade");
+    for (ClusterFile.Node node : local.file().nodes()) {
+      if (touched.contains(node.name())
+          && !progress.isDone(node.name())
+          && !local.startedByUp(node)
+          && !Probe.listens(node)) {
+        progress.begin(List.of(node.name()));
+      }
+    }
   }
 
   /** Changes one node in the cluster's file. */
@@ -294,7 +310,7 @@ public final class UpgradeCommand extends RollingCommand {
         say(
             next.name()
                 + " has run the new code and keeps it, since the old may not read what it has stored."
-                + " Start it with skald up. If it fails again, first run upgrade with a mended build.");
+                + " Start it with skald up. If it fails again, run upgrade with a mended build.");
         throw e;
       }
       say(old.name() + " is not ready on the new code, so it goes back to the old.");
