@@ -11,7 +11,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -31,7 +33,9 @@ final class Launches {
     this.run = run;
   }
 
-  Process start(String name, List<String> command, Path log) throws IOException {
+  /** The process gets this command's environment, and those of {@code kept} that it lacks. */
+  Process start(String name, List<String> command, Path log, Map<String, String> kept)
+      throws IOException {
     String id = UUID.randomUUID().toString();
     forget(name);
     overwrite(run.resolve(name + ".mark"), id);
@@ -41,8 +45,10 @@ final class Launches {
     if (Files.isExecutable(SETSID)) {
       marked.addFirst(SETSID.toString()); // Closing the terminal must not stop it.
     }
+    ProcessBuilder builder = new ProcessBuilder(marked);
+    kept.forEach(builder.environment()::putIfAbsent);
     Process process =
-        new ProcessBuilder(marked)
+        builder
             .directory(log.toAbsolutePath().resolveSibling("").toFile())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
@@ -56,6 +62,23 @@ final class Launches {
       throw unrecorded;
     }
     return process;
+  }
+
+  /** The variables with which it was started. It has none once it has exited. */
+  static Map<String, String> environmentOf(ProcessHandle process) {
+    Map<String, String> variables = new HashMap<>();
+    try {
+      byte[] all = Files.readAllBytes(Path.of("/proc/" + process.pid() + "/environ"));
+      for (String variable : new String(all, UTF_8).split("\0", -1)) {
+        int equals = variable.indexOf('=');
+        if (equals > 0) {
+          variables.put(variable.substring(0, equals), variable.substring(equals + 1));
+        }
+      }
+    } catch (IOException goneOrAnothers) {
+      return Map.of();
+    }
+    return variables;
   }
 
   private static void overwrite(Path file, String text) throws IOException {

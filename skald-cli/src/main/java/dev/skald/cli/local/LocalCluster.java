@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A cluster's processes on this machine. Only one command at a time may hold it. */
 public final class LocalCluster implements AutoCloseable {
@@ -28,6 +29,9 @@ public final class LocalCluster implements AutoCloseable {
   private final Path dir;
   private final FileChannel lock;
   private final Launches launches;
+
+  /** The environments of the programs that this command has stopped, by name. */
+  private final Map<String, Map<String, String>> environments = new ConcurrentHashMap<>();
 
   private LocalCluster(ClusterFile file, FileChannel lock, Path run) {
     this.file = file;
@@ -69,11 +73,39 @@ public final class LocalCluster implements AutoCloseable {
         missing.add(program);
       }
     }
+    Map<Program, Map<String, String>> kept = new LinkedHashMap<>();
+    for (Program program : missing) {
+      kept.put(program, environmentFor(program));
+    }
     Map<Program, Process> started = new LinkedHashMap<>();
     for (Program program : missing) {
-      started.put(program, launches.start(program.name(), program.command(), program.log(dir)));
+      started.put(
+          program,
+          launches.start(
+              program.name(),
+              program.command(),
+              program.log(dir),
+              kept.getOrDefault(program, Map.of())));
     }
     await(programs, started, timeout);
+  }
+
+  /**
+   * The application's secrets and the backups' settings may have been given only to {@code up}. So
+   * a program keeps the variables that it had, and a node that was down takes a running node's.
+   */
+  private Map<String, String> environmentFor(Program program) throws IOException {
+    Map<String, String> own = environments.get(program.name());
+    if (own != null) {
+      return own;
+    }
+    for (Program node : file.nodes()) {
+      Optional<ProcessHandle> running = find(node);
+      if (running.isPresent()) {
+        return Launches.environmentOf(running.get());
+      }
+    }
+    return Map.of();
   }
 
   private void await(
@@ -118,7 +150,10 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     List<String> names = new ArrayList<>();
     for (Program program : programs) {
-      if (find(program).map(ProcessHandle::destroy).isPresent()) {
+      Optional<ProcessHandle> running = find(program);
+      if (running.isPresent()) {
+        environments.putIfAbsent(program.name(), Launches.environmentOf(running.get()));
+        running.get().destroy();
         names.add(program.name());
       }
     }
