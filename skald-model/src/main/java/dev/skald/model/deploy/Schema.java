@@ -371,6 +371,39 @@ public record Schema(
     return reasons;
   }
 
+  /**
+   * Why {@code build} would hide a field of a state that {@code running} stores. Such a field is
+   * kept for the sake of a rollback, so no handler could ever erase it.
+   */
+  public List<String> fieldsHiddenBy(Schema running, Schema build) {
+    List<String> reasons = new ArrayList<>();
+    build.values.forEach(
+        (what, next) -> {
+          int version = next.versions.size() - 1;
+          if (next.use == Use.STATE
+              && running.written(what).size() == version + 1
+              && written(what).size() == version + 1
+              && !written(what).get(version).containsAll(next.versions.getLast())) {
+            Shape read = requireNonNull(build.shapes.get(next.versions.getLast().first()));
+            Shape stored =
+                requireNonNull(running.shapes.get(running.written(what).getLast().first()));
+            List<String> hidden =
+                stored.parts().keySet().stream()
+                    .filter(
+                        field ->
+                            read.kind() == Shape.Kind.RECORD && !read.parts().containsKey(field))
+                    .map(field -> "/" + field)
+                    .toList();
+            add(
+                reasons,
+                "It removes a field of %s at %s, which would stay on the disks where no handler can erase it. Add a migration or an Unknown.",
+                what,
+                hidden);
+          }
+        });
+    return reasons;
+  }
+
   private Defaults.Version version(String what, int version) {
     Value value = requireNonNull(values.get(what));
     return new Defaults.Version(

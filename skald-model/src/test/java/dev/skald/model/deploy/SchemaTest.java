@@ -386,6 +386,26 @@ class SchemaTest {
         .isEmpty();
   }
 
+  @Test
+  void aStatesOwnFieldGoesOnlyInARollbackOrWhereItCanBeErased() {
+    record Customer(String zip, String phone) {}
+    record Open(String zip, Unknown rest) {}
+    Schema running = of(new Customer("", ""));
+    Schema history = Schema.empty().union(running);
+    Schema without = of(new Zip(""));
+    ObjectType<Zip> migrated =
+        ObjectType.of("wallet", new Zip(""))
+            .withMigration(new Customer("", ""), old -> new Zip(old.zip));
+
+    assertThat(history.fieldsHiddenBy(running, without))
+        .singleElement()
+        .asString()
+        .contains("/phone");
+    assertThat(history.fieldsHiddenBy(running, of(new Open("", Unknown.NONE)))).isEmpty();
+    assertThat(history.fieldsHiddenBy(running, of(migrated))).isEmpty();
+    assertThat(history.union(without).fieldsHiddenBy(running, without)).isEmpty();
+  }
+
   record Kit(String name, List<Kit> parts) {}
 
   record OldKit(String label, List<OldKit> parts) {

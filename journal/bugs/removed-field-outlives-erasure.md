@@ -1,0 +1,15 @@
+# A field that a deploy has removed outlives erasure
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A deploy removed `phone` from a state, and a handler then replaced the state with the initial one. The metric of erasure passed that turn, and the number was still on the disk.
+
+**Cause.** Every write carries a state's unknown fields along, for the sake of rollbacks.
+
+**Fix.** A build that removes a state's own field is refused, unless it has a migration, which drops the field at the object's next turn, or an `Unknown`, which shows it to handlers. A shape that the cluster has run is a rollback, and passes.
+
+**Rejected.** Dropping the fields when a turn returns the initial state would guess what the handler meant, and lose a newer build's data in mid-roll.
+
+**Still open.** After a rollback, a forced deploy, a stopped cluster's upgrade or a removal under 0.6.0, the field stays unseen and the metric passes. The operator can add an `Unknown`, or a migration whose old type has the field.
+
+**Test.** `SchemaTest.aStatesOwnFieldGoesOnlyInARollbackOrWhereItCanBeErased`.
