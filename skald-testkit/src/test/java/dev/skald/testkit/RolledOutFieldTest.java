@@ -59,6 +59,33 @@ class RolledOutFieldTest {
     }
   }
 
+  /** It stores the same as the old one, and has another step. */
+  record BusyShelf(List<OldShelf.Hold> holds) {
+    record Take() implements Step<BusyShelf> {
+      @Override
+      public BusyShelf apply(BusyShelf shelf, Turn<BusyShelf> turn) {
+        return shelf;
+      }
+
+      @Override
+      public BusyShelf undo(BusyShelf shelf, Turn<BusyShelf> turn) {
+        return shelf;
+      }
+    }
+
+    record Reserve() implements Step<BusyShelf> {
+      @Override
+      public BusyShelf apply(BusyShelf shelf, Turn<BusyShelf> turn) {
+        return shelf;
+      }
+
+      @Override
+      public BusyShelf undo(BusyShelf shelf, Turn<BusyShelf> turn) {
+        return shelf;
+      }
+    }
+  }
+
   private static final App OLD = app(new OldShelf(List.of()), new OldShelf.Take());
   private static final App NEW = app(new NewShelf(List.of()), new NewShelf.Take());
 
@@ -131,6 +158,17 @@ class RolledOutFieldTest {
     cluster.time().runUntil(cluster::healthy, 60_000);
     for (int node = 0; node < 3; node++) {
       restart(node, NEW);
+    }
+
+    assertAllCompleted();
+  }
+
+  @Test
+  void orWhenTheBuildSendsANewStepInstead() {
+    App busy = app(new BusyShelf(List.of()), new BusyShelf.Reserve());
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    for (int node = 0; node < 3; node++) {
+      restart(node, busy);
     }
 
     assertAllCompleted();

@@ -35,6 +35,11 @@ record AttemptGate(Context context, KeyAges ages, Outcomes outcomes, LateSteps l
       outcomes.list(calls, CallQueue.FAILING, Outcomes.FOR_GOOD, call, held, listener);
       return true;
     }
+    if (throttle.permits != null && throttle.permits.lacksServer()) {
+      calls.remove(slot);
+      awaitServer(calls, call, listener);
+      return true;
+    }
     if (choice.queue().holdsOnlyUntried()
         && call.purpose() == Call.Purpose.STEP
         && call.stats().mayBeDropped()) {
@@ -85,6 +90,16 @@ record AttemptGate(Context context, KeyAges ages, Outcomes outcomes, LateSteps l
       return true;
     }
     return false;
+  }
+
+  private void awaitServer(ServiceQueue calls, Call call, Calls.Listener listener) {
+    long due = context.time.after(Permits.SILENT_MILLIS);
+    if (call.purpose() == Call.Purpose.STEP) {
+      listener.needsAnotherBuild(call, due + Permits.SILENT_MILLIS);
+    }
+    String reason =
+        "the node that keeps the limits of " + calls.name + " needs a build that has it";
+    outcomes.list(calls, CallQueue.FAILING, due, call, reason, listener);
   }
 
   private void holdForItsKey(ServiceQueue calls, Call call, Calls.Listener listener) {

@@ -19,6 +19,11 @@ import java.util.function.Predicate;
  * Gives each of one leader's attempts at a limited service a permit from its node's {@link Lease}.
  */
 final class Permits {
+  /** A server that is silent for this long, and may lack the service, is taken to. */
+  static final long SILENT_MILLIS = 2 * Lease.MILLIS;
+
+  private final Context context;
+  private final String service;
   private final Loop loop;
   private final Lease lease;
   private final Lease.Claim claim;
@@ -37,7 +42,14 @@ final class Permits {
   /** The attempts whose time-outs the lease has been told. */
   private final Set<InFlightCall> timed = new HashSet<>();
 
+  /** When calls will have waited too long for a server that does not answer. */
+  private long silentAt = Long.MAX_VALUE;
+
+  private boolean lacksServer;
+
   Permits(Context context, String service) {
+    this.context = context;
+    this.service = service;
     loop = context.loop;
     lease =
         context
@@ -47,11 +59,17 @@ final class Permits {
     claim = lease.join(loop, context.shard.id());
   }
 
+  /** Whether a call may have its turn, which is to be listed if it {@link #lacksServer}. */
   boolean any() {
     if (next == Lease.NONE) {
       next = lease.take(claim, loop.millis());
     }
-    return next != Lease.NONE;
+    return next != Lease.NONE || lacksServer;
+  }
+
+  /** Whether this round's calls get no permit, since the server's build lacks their service. */
+  boolean lacksServer() {
+    return lacksServer && next == Lease.NONE;
   }
 
   void use(InFlightCall flight) {
@@ -108,7 +126,11 @@ final class Permits {
   void report(int newCalls, int heldCalls) {
     releaseLingering(flight -> !flight.hasOpenWork());
     putBack();
-    lease.report(claim, newCalls, heldCalls, loop.millis());
+    long now = loop.millis();
+    lease.report(claim, newCalls, heldCalls, now);
+    boolean waits = !lacksServer && newCalls + heldCalls > 0 && !lease.isValid(now);
+    silentAt = waits ? Math.min(silentAt, now + SILENT_MILLIS) : Long.MAX_VALUE;
+    lacksServer = now >= silentAt && context.agreement().lacksService(service);
   }
 
   private void putBack() {

@@ -278,6 +278,9 @@ public final class Builds {
     }
     Set<String> everywhere = new HashSet<>(context.env.catalog().manifest().parts());
     builds.forEach(build -> everywhere.retainAll(build.parts()));
+    if (next != null || digestsOf(nodes).stream().map(this::identityOf).distinct().count() > 1) {
+      everywhere.add(Parts.DEPLOY);
+    }
     Set<String> staying = next != null && next.firm() ? stayingIn(next.build(), nodes) : null;
     LongSummaryStatistics retentions = retentions(nodes);
     long retention = retentions.getMax();
@@ -431,6 +434,7 @@ public final class Builds {
     Set<String> obstacles = new LinkedHashSet<>(allWritten.unreadableBy(word.build().schema()));
     for (Manifest running : buildsOf(counted)) {
       obstacles.addAll(running.defaultsChangedIn(word.build(), allWritten));
+      obstacles.addAll(allWritten.fieldsHiddenBy(running.schema(), word.build().schema()));
     }
     if (!obstacles.isEmpty() && !word.force()) {
       throw new Failure(ResultCode.CONFLICT, String.join(" ", obstacles));

@@ -101,6 +101,12 @@ public final class Lease {
     claims.remove(claim);
   }
 
+  /** Whether the server has answered lately. */
+  public synchronized boolean isValid(long now) {
+    expire(now);
+    return valid;
+  }
+
   /** A permit, or {@link #NONE}. It must be put back, or depart, or be dropped. */
   public synchronized long take(Claim claim, long now) {
     expire(now);

@@ -225,8 +225,7 @@ final class Interventions {
   }
 
   private void waitLonger(RunningSaga saga) {
-    deferred.waitLonger(
-        saga, planner.planOf(saga) == null || !context.agreement().outdated().isEmpty());
+    deferred.waitLonger(saga, planner.planOf(saga) == null || context.agreement().isDeploying());
     store.save(saga);
   }
 

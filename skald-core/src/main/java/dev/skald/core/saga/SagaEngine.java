@@ -512,7 +512,7 @@ public final class SagaEngine {
   /** A call needs another build. If that is being rolled out, its saga waits for it. */
   public void callDeferred(Call call, long nextAttempt) {
     RunningSaga saga = callerOf(call);
-    if (saga != null && !context.agreement().outdated().isEmpty()) {
+    if (saga != null && context.agreement().isDeploying()) {
       machine.awaitUpgrade(saga, call.key().branch(), nextAttempt);
       machine.save(saga);
     }

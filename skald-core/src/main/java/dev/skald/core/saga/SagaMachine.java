@@ -182,7 +182,7 @@ final class SagaMachine {
     if (saga.branches.get(index).state() == Branch.State.PENDING) {
       store.putDetail(saga, index, step);
       tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
-      if (!context.agreement().outdated().isEmpty()) {
+      if (context.agreement().isDeploying()) {
         awaitUpgrade(saga, index, saga.branches.get(index).time);
       }
       proceed(saga);
@@ -613,7 +613,7 @@ final class SagaMachine {
       decideToUndo(saga, step, failure.reason());
     } else if (failure.needsAnotherBuild()) {
       stall(saga, failure.reason());
-      if (!context.agreement().outdated().isEmpty() || context.agreement().staying() != null) {
+      if (context.agreement().isDeploying()) {
         restartDeadlines(saga, saga.retryAt);
       }
     } else {

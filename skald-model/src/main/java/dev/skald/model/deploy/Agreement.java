@@ -119,6 +119,20 @@ public record Agreement(
     return outdated.contains(to) && !outdated.contains(from);
   }
 
+  /** Whether work that needs another build may soon have it, so that its time must not run. */
+  public boolean isDeploying() {
+    // A directory of release 0.6.0 shows it only in these two ways.
+    return !outdated.isEmpty()
+        || staying != null
+        || (everywhere != null && everywhere.contains(Parts.DEPLOY));
+  }
+
+  /** Whether some node, or the announced build, has none of that service's actions. */
+  public boolean lacksService(String service) {
+    String start = Parts.action(service, "");
+    return everywhere != null && everywhere.stream().noneMatch(part -> part.startsWith(start));
+  }
+
   public boolean everyNodeHas(String part) {
     return everywhere == null || everywhere.contains(part);
   }

@@ -15,6 +15,12 @@ public final class Parts {
    */
   public static final String BEGUN_TREES = "begun trees";
 
+  /**
+   * No build has this part either. The directory puts it among those that are everywhere while a
+   * build is announced, or nodes run different ones.
+   */
+  public static final String DEPLOY = "a deploy";
+
   private static final String HANDLER = "handler ";
   private static final String UNDO = "undo of ";
   private static final String ACTION = "action ";
