@@ -54,16 +54,16 @@ class HalfReadValuesTest {
     }
   }
 
-  record New(long paid, List<Terms> terms) {
-    static final Keyed<Terms> TERMS = new Keyed<>("terms", Terms.class);
+  record New(long paid, List<CreditTerms> terms) {
+    static final Keyed<CreditTerms> TERMS = new Keyed<>("terms", CreditTerms.class);
 
-    record Terms(long balance, long overdraft) {}
+    record CreditTerms(long balance, long overdraft) {}
 
     @Exposed
     record Open(boolean inCollection, boolean throwing) implements Event<New> {
       @Override
       public New apply(New account, Turn<New> turn) {
-        Terms terms = new Terms(0, 2 * PRICE);
+        CreditTerms terms = new CreditTerms(0, 2 * PRICE);
         turn.schedule("pay", turn.now().plus(Duration.ofMinutes(2)), new Pay(throwing));
         if (inCollection) {
           turn.put(TERMS, "main", terms);
