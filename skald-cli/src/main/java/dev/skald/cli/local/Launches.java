@@ -78,7 +78,7 @@ final class Launches {
     } catch (IOException goneOrAnothers) {
       return Map.of();
     }
-    return variables;
+    return Map.copyOf(variables);
   }
 
   private static void overwrite(Path file, String text) throws IOException {
