@@ -8,4 +8,6 @@
 
 **Left.** A saga that an earlier release purged stays out until it expires, or its index is filled again.
 
+**A check that changed.** `expiry-meets-index-and-feed` required the old behaviour of an index by status. It now requires the purged saga to be listed, and to go when it expires.
+
 **Test.** `RetentionChangeTest.aPurgedSagaLeavesOnlyTheIndexesOfItsInput`.

@@ -6,6 +6,8 @@
 
 **Fix.** `BatchContext.forgetsAt` gives the first time at which `hasExpired` will hold, and the entry's timer is set to that. It searches the very function that reads use, so a new kind of extension can't make the two differ again.
 
+Seeds 913020678 and 913042743 fail on 0.6.0, and pass with only this change applied to it.
+
 **Rejected.** A shorter delay leaves the count wrong for less long, and has every extended saga read many times. Inverting the retention's and the gaps' formulas by hand would be a second definition again.
 
 **Cost.** About 50 evaluations of a small function, once for each saga that was extended. Others pay nothing.
