@@ -10,7 +10,6 @@ import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Bytes;
-import dev.skald.model.wire.Format;
 import dev.skald.model.wire.MalformedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,10 +97,7 @@ public final class Journal {
     block.keepUntil(context.now() + 1000L * block.retentionSeconds);
     context.rows.put(block.key, block);
     if (appended.retentionSeconds() < head.retentionSeconds()) {
-      if (context.rows.writes(Format.V7)) {
-        bridges.add(owner, head);
-      }
-      redactor.reviewAt(owner, head, block.expiry());
+      redactor.outlasts(owner, head, block.expiry());
     }
     return appended;
   }

@@ -6,6 +6,7 @@ import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +58,13 @@ public final class Redactor {
    * Notes an entry that outlasts the one after it, which expires at that time. Its bridge goes when
    * it expires itself. A saga's is blanked sooner if no purge can reach it any more.
    */
-  void reviewAt(Address owner, Head outlasting, long time) {
-    add(owner, outlasting, time);
+  void outlasts(Address owner, Head entry, long time) {
+    if (context.rows.writes(Format.V7)) {
+      journal.bridges.add(owner, entry);
+    } else if (keptUntil.applyAsLong(owner) == Long.MAX_VALUE) {
+      return; // Release 0.6.0 blanks whatever is queued here.
+    }
+    add(owner, entry, time);
   }
 
   private void review(Address owner, Head head) {
