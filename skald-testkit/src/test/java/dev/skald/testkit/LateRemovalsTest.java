@@ -30,7 +30,7 @@ class LateRemovalsTest {
           String.class,
           plan -> plan.awaitSignal("stamp", String.class, Duration.ofHours(1)));
   private static final App VISAS = App.named("visas").saga(VISA);
-  private static final App INDEXED = VISAS.index(Index.of(VISA, "byStatus").by("status"));
+  private static final App INDEXED = VISAS.index(Index.of(VISA, "byInput").by("input"));
   private static final Settings SETTINGS =
       new Settings(
           Duration.ofDays(1), 16 << 20, 8192, Duration.ofMinutes(4), 8 << 20, 100, 1L << 32);
