@@ -159,8 +159,12 @@ class LeadingUnderLoadTest {
           assertThat(stage.time.runUntil(() -> leading(cold) > 0, 8000)).isFalse();
 
           stage.cluster.nodes().forEach(node -> costEachShard(node, 0.2));
+          // With shorter logs it can't win the elections, which would leave nothing to relieve.
+          stage.cluster.network().trap(frame -> frame.from() == 0 && frame.to() == cold.index());
+          stage.time.runFor(50);
           stage.cluster.node(0).crash();
-          assertThat(stage.time.runUntil(() -> leading(cold) == 2, 10_000)).isTrue();
+          assertThat(stage.time.runUntil(() -> leading(stage.cluster.node(2)) == 6, 2000)).isTrue();
+          assertThat(stage.time.runUntil(() -> leading(cold) == 2, 8000)).isTrue();
         });
   }
 
