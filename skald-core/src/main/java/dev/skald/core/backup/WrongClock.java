@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param most and how far at most
  */
 public record WrongClock(int node, long least, long most) implements Row {
-  public static final Key KEY = Key.of(Table.BACKUP.key().u8(24));
+  /** Data of release 0.4.0 has another row under 24. */
+  public static final Key KEY = Key.of(Table.BACKUP.key().u8(42));
 
   /** Two right clocks may be this far apart. */
   private static final long SLACK_MILLIS = 20;
