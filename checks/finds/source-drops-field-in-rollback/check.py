@@ -17,9 +17,10 @@ def states():
 
 
 old, new = build("Wallets.java", 1), build("Wallets.java", 2)
-c = Cluster("Wallets", new, start=False)
+c = Cluster("Wallets", old, start=False)
 atexit.register(skald, "down", "--dir", c.dir)
 run(c, "up")
+run(c, "upgrade", "--classpath", new)
 kafka = Connect(c)
 kafka.source("changes")
 deposit(500)
