@@ -9,6 +9,13 @@ import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Service;
 import dev.skald.api.Turn;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Nemesis;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -52,39 +59,53 @@ class NewLimitedServiceTest {
     }
   }
 
-  private int listed;
-
   @Test
   void noneWaitsUnseen() {
-    Sim.explore(
-        6,
-        () -> App.named("shop").object("customer", new Old(0)),
-        sim -> {
-          Mail mail = new Mail(new HashSet<>());
-          Service<Mail> service =
-              Service.of("mail", Mail.class, mail)
-                  .withKeyLifetime(Duration.ofDays(1))
-                  .withLimits(100, 10);
-          Deployment deployment =
-              sim.deploy(App.named("shop").object("customer", new New(0)).service(service));
-          deployment.nextNode();
-          sim.advance(Duration.ofSeconds(20));
-          long owed = 0;
-          for (int i = 0; i < CUSTOMERS; i++) {
-            sim.send(new Old.Order(), "c" + i);
-            owed += sim.stateJson(Old.class, "c" + i).path("orders").asLong();
-          }
-          sim.advance(Duration.ofSeconds(20));
+    int listed = 0;
+    for (int first = 0; first < 2; first++) {
+      listed += listedInRoll(first);
+    }
+    assertThat(listed).as("one of those nodes does not keep the limits").isPositive();
+  }
 
-          listed += sim.stalled().size();
-          assertThat(mail.sent.size() + sim.stalled().size()).isGreaterThanOrEqualTo((int) owed);
+  private static int listedInRoll(int first) {
+    Mail mail = new Mail(new HashSet<>());
+    Service<Mail> service =
+        Service.of("mail", Mail.class, mail)
+            .withKeyLifetime(Duration.ofDays(1))
+            .withLimits(100, 10);
+    App next = App.named("shop").object("customer", new New(0)).service(service);
+    App old = App.named("shop").object("customer", new Old(0));
+    Cluster cluster = new Cluster(old, new Layout(3, 1, 6, Settings.DEFAULT), 1, null);
+    Caller caller = new Caller(cluster, new Nemesis(cluster, Set.of(), 1000));
+    restart(cluster, first, next);
+    int owed = 0;
+    for (int i = 0; i < CUSTOMERS; i++) {
+      cluster.ask(
+          cluster.node(0),
+          Request.invoke("customer", "c" + i, "order", Json.write(new Old.Order()), ""));
+      Response state = cluster.ask(cluster.node(0), Request.read("customer", "c" + i));
+      owed += Json.tree(state.body()).findPath("orders").asInt();
+    }
+    cluster.time().runFor(20_000);
+    int listed = caller.stalled().size();
 
-          deployment.finish();
-          sim.advance(Duration.ofSeconds(20));
+    assertThat(mail.sent.size() + listed).isEqualTo(owed).isPositive();
 
-          assertThat(mail.sent).hasSize((int) owed);
-          assertThat(sim.stalled()).isEmpty();
-        });
-    assertThat(listed).isPositive();
+    restart(cluster, first + 1, next);
+    restart(cluster, (first + 2) % 3, next);
+
+    assertThat(mail.sent).hasSize(owed);
+    assertThat(caller.stalled()).isEmpty();
+    return listed;
+  }
+
+  /** Leaves the node time to take its shards back. */
+  private static void restart(Cluster cluster, int index, App build) {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    cluster.node(index).install(build);
+    cluster.node(index).crash();
+    cluster.node(index).start();
+    cluster.time().runFor(60_000);
   }
 }
