@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
+import dev.skald.api.ExternalRead;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
@@ -36,6 +37,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,6 +51,7 @@ import java.util.stream.Stream;
 final class Market {
   private static final long PATIENCE_MILLIS = 10_000;
   private static final String DEBITS = "/v1/debits";
+  private static final String HISTORY = "/v1/history";
   private static final URI SECOND_ADDRESS =
       URI.create("https://" + Provider.ADDRESS.getHost() + ":8443");
 
@@ -107,6 +110,22 @@ final class Market {
       }
     }
 
+    /** A read of the same service. */
+    record History() implements ExternalRead<Gateway, Integer> {
+      @Override
+      public CompletionStage<Integer> run(Gateway gateway, Attempt attempt) {
+        return attempt
+            .fetch(Http.post(Provider.ADDRESS.resolve(HISTORY), this))
+            .thenApply(
+                answer -> {
+                  if (answer.status() != 200) {
+                    throw answer.retryLater();
+                  }
+                  return 200;
+                });
+      }
+    }
+
     /** Another action of the same service, which the provider never answers. */
     record Debit() implements ExternalStep<Gateway, Integer> {
       @Override
@@ -117,6 +136,18 @@ final class Market {
       @Override
       public CompletionStage<?> undo(Gateway gateway, Integer result, Attempt attempt) {
         return run(gateway, attempt);
+      }
+    }
+  }
+
+  /** Another service, which some sales ask before their charge. */
+  record Screen() {
+    static final URI ADDRESS = URI.create("https://screen.example");
+
+    record Check() implements ExternalRead<Screen, Integer> {
+      @Override
+      public CompletionStage<Integer> run(Screen screen, Attempt attempt) {
+        return attempt.fetch(Http.post(ADDRESS, this)).thenApply(Http.Response::status);
       }
     }
   }
@@ -170,6 +201,15 @@ final class Market {
   /** Whether each sale has a step on some other shard before its charge. */
   boolean shelves;
 
+  /** The sales' saga, unless they use {@link #shelves}. */
+  String type = "sale";
+
+  /** What the provider answers to the read that a "vetted" sale can do without, or 0 to hang. */
+  int historyStatus = 200;
+
+  /** How long the {@link Screen} takes, which a "screened" sale asks first. */
+  LongSupplier screenMillis = () -> 20;
+
   /** Clients beyond so many wait for a connection, where the cluster can't see them. */
   int connections = Integer.MAX_VALUE;
 
@@ -210,6 +250,30 @@ final class Market {
               plan.step("take", (sale, done) -> new Shelf.Take().to(shelfOf(done.id())));
               return plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
             });
+    Saga<Sale, Integer> screenedSale =
+        Saga.of(
+            "screened",
+            Sale.class,
+            plan -> {
+              plan.deadline(deadline);
+              plan.read("check", (sale, done) -> new Screen.Check());
+              plan.stepIf(
+                  "take",
+                  (sale, done) -> done.id().hashCode() % 2 == 0,
+                  (sale, done) -> new Shelf.Take().to(shelfOf(done.id())));
+              return plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
+            });
+    Saga<Sale, Integer> vetted =
+        Saga.of(
+            "vetted",
+            Sale.class,
+            plan -> {
+              plan.deadline(deadline);
+              plan.read("history", (sale, done) -> new Gateway.History())
+                  .within(Duration.ofSeconds(1))
+                  .orDefault(0);
+              return plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
+            });
     Saga<Sale, Boolean> loan =
         Saga.of(
             "loan",
@@ -227,6 +291,9 @@ final class Market {
             .object("shelf", new Shelf(0))
             .saga(saga)
             .saga(pick)
+            .saga(vetted)
+            .saga(screenedSale)
+            .service(Service.of("screen", Screen.class, new Screen()))
             .saga(loan)
             .saga(debit)
             .service(
@@ -237,6 +304,7 @@ final class Market {
     time = cluster.time();
     random = cluster.newRandom();
     cluster.outside().serve(Provider.ADDRESS.getHost(), this::deliver);
+    cluster.outside().serve(Screen.ADDRESS.getHost(), request -> screen());
     while (!cluster.healthy()) {
       time.runFor(10);
     }
@@ -262,7 +330,7 @@ final class Market {
   private void arrive() {
     if (rate > 0) {
       visits.add(new Visit("s" + ids++, now(), true));
-      visits.getLast().type = shelves ? "pick" : "sale";
+      visits.getLast().type = shelves ? "pick" : type;
       outside.add(visits.getLast());
     }
     for (; connected < connections && !outside.isEmpty(); connected++) {
@@ -375,9 +443,20 @@ final class Market {
     connected -= visit.over && visit.patient ? 1 : 0;
   }
 
+  private CompletionStage<Http.Response> screen() {
+    CompletableFuture<Http.Response> answer = new CompletableFuture<>();
+    time.afterMillis(screenMillis.getAsLong(), () -> answer.complete(FakeResponse.status(200)));
+    return answer;
+  }
+
   private CompletionStage<Http.Response> deliver(Http.Request request) {
     if (request.uri().getPath().equals(DEBITS)) {
       return new CompletableFuture<>();
+    }
+    if (request.uri().getPath().equals(HISTORY)) {
+      return historyStatus == 0
+          ? new CompletableFuture<>()
+          : CompletableFuture.completedFuture(FakeResponse.status(historyStatus));
     }
     if (now() >= heldUntil) {
       return serve(request);

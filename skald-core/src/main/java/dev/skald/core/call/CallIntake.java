@@ -11,6 +11,15 @@ public interface CallIntake {
    */
   long add(String service, Call call, long since);
 
+  /** As {@link #add}, for a saga whose previous call has given those {@link #lateMillis}. */
+  long addLate(String service, Call call, long since, long lateMillis);
+
+  /** By how much a call that has just ended after so long was too slow, or 0 if not by much. */
+  long lateMillis(String service, long tookMillis);
+
+  /** Says, of a read that is about to be added, whether its saga can go on without it. */
+  void noteRead(String service, Call read, boolean optional);
+
   /** Removes a step if it was certainly never made, and says whether it did. */
   boolean drop(String service, long ticket, StepKey key);
 

@@ -176,7 +176,23 @@ public final class Calls implements CallIntake {
 
   @Override
   public long add(String service, Call call, long since) {
-    return service(service).add(call, Math.max(0, context.now() - since), ranAt);
+    return addLate(service, call, since, 0);
+  }
+
+  @Override
+  public long addLate(String service, Call call, long since, long lateMillis) {
+    return service(service).add(call, Math.max(0, context.now() - since), lateMillis, ranAt);
+  }
+
+  @Override
+  public long lateMillis(String service, long tookMillis) {
+    Throttle throttle = tookMillis > ServicePace.HOLD_UP_MILLIS ? services.get(service) : null;
+    return throttle == null ? 0 : throttle.lateMillis(tookMillis);
+  }
+
+  @Override
+  public void noteRead(String service, Call read, boolean optional) {
+    service(service).admission.noteRead(read, optional);
   }
 
   private void noticePause() {

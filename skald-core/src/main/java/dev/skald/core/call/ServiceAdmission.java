@@ -2,6 +2,7 @@ package dev.skald.core.call;
 
 import dev.skald.core.pace.ServicePace;
 import dev.skald.core.state.Key;
+import java.util.BitSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Says whether one shard's backlog for a service leaves room for a new saga. By Little's law, a
  * backlog lasts for its size divided by the rate at which it drains. A saga is refused if its call
  * would wait too long, or would take a turn that held-back steps need to meet their own deadlines.
+ * Reads that their sagas can do without are no backlog: they go when their short time has passed.
  */
 final class ServiceAdmission {
   /** Where a saga's call would wait. */
@@ -44,6 +46,12 @@ final class ServiceAdmission {
 
   private final ServiceQueue calls;
   private final double declaredRate;
+
+  // The numbers of the lines whose reads have had a default, and have had none.
+  private final BitSet optionalReads = new BitSet();
+  private final BitSet neededReads = new BitSet();
+  private final Predicate<CallLine> isProtected = this::protects;
+
   private double expectedRate;
   private double measuredRate;
   private long secondEnd;
@@ -70,8 +78,39 @@ final class ServiceAdmission {
     secondEnd = now + 1000;
   }
 
+  void noteRead(Call read, boolean optional) {
+    (optional ? optionalReads : neededReads).set(calls.lineNumberOf(read));
+  }
+
+  /** Whether sagas may be refused for the sake of that line's calls. */
+  boolean protects(CallLine line) {
+    return !optionalReads.get(line.number()) || neededReads.get(line.number());
+  }
+
+  private int size(CallQueue queue) {
+    int size = calls.size(queue);
+    for (CallLine line : calls.lines(queue)) {
+      size -= protects(line) ? 0 : line.count;
+    }
+    return size;
+  }
+
+  private @Nullable Key oldestHeld() {
+    return calls.firstDue(CallQueue.HELD_STEPS, isProtected);
+  }
+
+  private long heldWaitedMillis() {
+    Key oldest = oldestHeld();
+    return oldest == null ? 0 : calls.waitedMillis(oldest);
+  }
+
   void ended(boolean firstAttempt, boolean answered) {
     drained += firstAttempt || answered ? 1 : 0;
+  }
+
+  /** The rate that late calls bring may be all that is known of the service. */
+  void expectAtLeast(double pace) {
+    expectedRate = Math.max(expectedRate, pace);
   }
 
   void refused(int saga, long now) {
@@ -87,7 +126,7 @@ final class ServiceAdmission {
   /** {@code congested} says whether a call waits because its own action is failing or slow. */
   void advance(long now, double pace, Predicate<Call> congested, ToLongFunction<Call> millisLeft) {
     boolean newSecond = now >= secondEnd;
-    Key oldest = calls.firstDue(CallQueue.HELD_STEPS);
+    Key oldest = oldestHeld();
     if (oldest == null) {
       heldDeadlineMillis = Long.MAX_VALUE;
     } else if (newSecond || heldDeadlineMillis == Long.MAX_VALUE) {
@@ -97,9 +136,7 @@ final class ServiceAdmission {
       }
       heldDeadlineMillis = millisLeft.applyAsLong(calls.get(oldest));
       heldDeadlineMillis +=
-          Math.min(
-              calls.waitedMillis(CallQueue.HELD_STEPS),
-              Long.MAX_VALUE - Math.max(0, heldDeadlineMillis));
+          Math.min(heldWaitedMillis(), Long.MAX_VALUE - Math.max(0, heldDeadlineMillis));
     }
     if (newSecond) {
       double least = Math.max(LEAST_RATE, drained);
@@ -127,11 +164,9 @@ final class ServiceAdmission {
   }
 
   boolean hasBacklog() {
-    return isBehind(CallQueue.NEW) || isBehind(CallQueue.HELD_STEPS) || retriesWait();
-  }
-
-  private boolean isBehind(CallQueue queue) {
-    return calls.waitedMillis(queue) > ServicePace.HOLD_UP_MILLIS;
+    return calls.waitedMillis(CallQueue.NEW) > ServicePace.HOLD_UP_MILLIS
+        || heldWaitedMillis() > ServicePace.HOLD_UP_MILLIS
+        || retriesWait();
   }
 
   /**
@@ -145,8 +180,7 @@ final class ServiceAdmission {
     double newWaited = Math.max(1, calls.waitedMillis(CallQueue.NEW));
     double newMillis =
         calls.size(CallQueue.NEW) / Math.max(expectedRate / 1000, inFlight / newWaited);
-    double held =
-        calls.size(CallQueue.HELD_STEPS) + Math.max(0, calls.size(CallQueue.RETRIES) - inFlight);
+    double held = size(CallQueue.HELD_STEPS) + Math.max(0, size(CallQueue.RETRIES) - inFlight);
     double share =
         switch (place) {
           case FREE, AHEAD -> 1 - LEFT_OVER;
@@ -154,7 +188,7 @@ final class ServiceAdmission {
           case RETURNING -> LEFT_OVER / 2;
         };
     double drainMillis = 1000 * held / (share * expectedRate);
-    double heldMillis = calls.waitedMillis(CallQueue.HELD_STEPS) + drainMillis;
+    double heldMillis = heldWaitedMillis() + drainMillis;
     long forHeld =
         switch (place) {
           case FREE -> Long.MAX_VALUE;

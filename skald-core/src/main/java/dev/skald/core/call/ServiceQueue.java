@@ -515,12 +515,16 @@ final class ServiceQueue implements Row {
 
   /** The first row of that queue, if it is due. */
   @Nullable Key firstDue(CallQueue kind) {
+    return firstDue(kind, line -> true);
+  }
+
+  @Nullable Key firstDue(CallQueue kind, Predicate<CallLine> among) {
     if (!hasRows(kind)) {
       return null;
     }
     Key first = null;
     for (CallLine line : lines(kind)) {
-      Key row = firstDue(line);
+      Key row = among.test(line) ? firstDue(line) : null;
       if (row != null && (first == null || due(row) < due(first))) {
         first = row;
       }
@@ -548,6 +552,10 @@ final class ServiceQueue implements Row {
     Key first = firstDue(kind);
     long due = first != null ? due(first) : kind == CallQueue.NEW ? freshDue() : Long.MAX_VALUE;
     return Math.max(0, context.passed() - due);
+  }
+
+  long waitedMillis(Key row) {
+    return Math.max(0, context.passed() - due(row));
   }
 
   private long freshDue() {

@@ -66,6 +66,7 @@ final class Throttle {
   final @Nullable Permits permits;
 
   final Pacer pacer;
+  final ServiceAdmission admission;
   final BodyBudget bodies;
   final Addresses addresses = new Addresses();
 
@@ -73,7 +74,6 @@ final class Throttle {
   final List<Call> unseen = new ArrayList<>();
 
   private final Context context;
-  private final ServiceAdmission admission;
   private final OldCalls old;
   private final Map<String, Window> actionWindows = new LinkedHashMap<>();
   private final Map<String, Window> undoWindows = new LinkedHashMap<>();
@@ -85,6 +85,7 @@ final class Throttle {
   private final List<CallQueue> heldTurns = new ArrayList<>(List.of(HELD));
   private final List<CallQueue> stepTurns =
       new ArrayList<>(List.of(CallQueue.RETRIES, CallQueue.HELD_STEPS, CallQueue.FAILING));
+  private final boolean declaresRate;
   private final long probeMillis;
 
   /** About how many calls the last leader had in flight, and so how wide windows begin. */
@@ -93,6 +94,7 @@ final class Throttle {
   /** How long those took, by Little's law. */
   private final double inheritedMillis;
 
+  private String lastAction = "";
   private long roundAt;
   private int inFlight;
   private int stepsInARow;
@@ -138,8 +140,9 @@ final class Throttle {
                 10 * PROBE_MILLIS);
     long now = context.loop.millis();
     double share = context.shard.share();
+    declaresRate = perSecond > 0;
     pacer =
-        perSecond > 0
+        declaresRate
             ? Pacer.idle(share, now)
             : new Pacer(
                 context.env.paces().of(service, now),
@@ -182,12 +185,28 @@ final class Throttle {
     return longest;
   }
 
-  /** Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. */
-  long add(Call call, long age, long now) {
+  /** See {@link CallIntake#lateMillis}. The attempt that ended last is the one that is meant. */
+  long lateMillis(long tookMillis) {
+    Window window = actionWindows.get(lastAction);
+    return Window.excessMillis(
+        tookMillis, window == null ? Window.FIRST_USUAL_MILLIS : window.usualMillis());
+  }
+
+  /**
+   * Queues a call whose cause arose {@code age} milliseconds ago, and returns its due time. For
+   * {@code lateMillis}, see {@link CallIntake#addLate}.
+   */
+  long add(Call call, long age, long lateMillis, long now) {
     if (windowOf(call).room(now) <= calls.size(CallQueue.NEW) && !scattered(call)) {
       unseen.add(call);
     }
-    if (arrived(call, age, now)) {
+    if (lateMillis > 0 && !declaresRate) {
+      double pace = pacer.arrivedLate(lateMillis, now);
+      if (!congested(now)) {
+        admission.expectAtLeast(pace);
+      }
+      holdBack(call, context.passed(), now);
+    } else if (arrived(call, age, now)) {
       calls.addNew(context.passed(), call);
     } else {
       holdBack(call, context.passed(), now);
@@ -380,7 +399,7 @@ final class Throttle {
         if (left > 0 || call.stats().mayBeDropped() || Outcomes.isListed(CallQueue.RETRIES, call)) {
           long soonest = Math.min(left, calls.retryDeadlines.earliest() - context.passed());
           long toBegin = Math.max(1, soonest - (long) windowOf(line).usualMillis() - SPARE_MILLIS);
-          least = left > 0 ? Math.min(least, toBegin) : least;
+          least = left > 0 && admission.protects(line) ? Math.min(least, toBegin) : least;
           break;
         }
         if (!context.hasRoom()) {
@@ -542,6 +561,7 @@ final class Throttle {
 
   void ended(InFlightCall flight, Ending ending, long now) {
     inFlight--;
+    lastAction = flight.call().action();
     if (!flight.untried && !(ending instanceof Ending.Failed)) {
       pacer.retryAnswered(flight.window.failingShare());
     }

@@ -28,6 +28,9 @@ final class Window {
    */
   private static final double USUAL_RISE = 0.05;
 
+  /** What a call is thought to take until one has been answered. */
+  static final double FIRST_USUAL_MILLIS = 1000;
+
   private static final int SAMPLES_AVERAGED = 32;
 
   private final int initial;
@@ -43,7 +46,7 @@ final class Window {
   private long lastStart;
   private long lastSample;
   private int samples;
-  private double usualMillis = 1000;
+  private double usualMillis = FIRST_USUAL_MILLIS;
 
   /** A bit for each of the latest attempts, which is set if it failed. */
   private int failures;
@@ -128,7 +131,16 @@ final class Window {
     return limit < 1;
   }
 
+  /** By how much a call that took so long was slower than usual, or 0 if not by much. */
+  static long excessMillis(long millis, double usualMillis) {
+    return isSlow(millis, usualMillis) ? millis - (long) usualMillis : 0;
+  }
+
   private boolean isSlow(long millis) {
+    return isSlow(millis, usualMillis);
+  }
+
+  private static boolean isSlow(long millis, double usualMillis) {
     return millis > 2 * usualMillis + ServicePace.HOLD_UP_MILLIS;
   }
 

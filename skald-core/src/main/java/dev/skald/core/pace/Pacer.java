@@ -121,7 +121,7 @@ public final class Pacer {
   public boolean hasRoomForHeld(long now) {
     synchronized (pace) {
       advance(now);
-      return !applies() || (pace.ceiling.hasRoomForHeld() && pace.isTurnOf(member));
+      return !pace.limitsHeld() || (pace.ceiling.hasRoomForHeld() && pace.isTurnOf(member));
     }
   }
 
@@ -143,6 +143,18 @@ public final class Pacer {
     arrivals += delayed ? 0 : 1;
     delays += delayed ? 1 : 0;
     return !delayed;
+  }
+
+  /**
+   * In place of {@link #arrived}, for a call that an earlier one has made so much too late. It
+   * gives the shard's part of the pace.
+   */
+  public double arrivedLate(long millis, long now) {
+    synchronized (pace) {
+      pace.late(member, millis, now);
+      advance(now);
+      return pace.ceiling.pace() * member.share / pace.share();
+    }
   }
 
   /** A new call would have come, had the pace left room for its saga. */

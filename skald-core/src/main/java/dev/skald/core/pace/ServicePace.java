@@ -11,6 +11,9 @@ import java.util.List;
  * which is a multiple of the normal rate. Clients that waited out a fault look new, so a fault is
  * followed by a <em>recovery</em>, in which new calls keep under the ceiling too. It lasts while
  * calls wait, unless more have come than the fault can have kept away.
+ *
+ * <p>A call is <em>late</em> if its saga's previous call took much longer than usual. It is held
+ * back too, under a ceiling that is a multiple of the rate at which such calls arose.
  */
 public final class ServicePace {
   /** A shorter hold-up is no fault, since the rush after it adds only a quarter to its second. */
@@ -69,6 +72,7 @@ public final class ServicePace {
     final double share;
     final NormalRate normal;
     int calls;
+    int lateCalls;
 
     /** For how long another shard has left its messages unconfirmed. */
     long silenceMillis;
@@ -100,6 +104,19 @@ public final class ServicePace {
   private double rate;
 
   private double burstRate;
+
+  private final Origins origins = new Origins();
+
+  /** The rate at which this second's late calls arose. */
+  private double lateRate;
+
+  private int lateCalls;
+
+  /** Whether late calls have just come or may still wait. */
+  private boolean anyLate;
+
+  /** Whether those came in a bunch, after another service's outage. */
+  private boolean lateAfterOutage;
 
   /** Whether the present backlog has disproved the rate. */
   private boolean outgrown;
@@ -151,6 +168,27 @@ public final class ServicePace {
     return applies;
   }
 
+  /** Late calls bring their own rate, since the normal one fades while they are kept away. */
+  boolean limitsHeld() {
+    return applies || anyLate;
+  }
+
+  /** Counts a call that comes so much later than it would have. */
+  void late(Member member, long millis, long now) {
+    member.lateCalls++;
+    lateRate =
+        Math.max(lateRate, origins.add(Math.floorDiv(now - millis - secondsOffset(), 1000), 1));
+    anyLate = true;
+    lateCalls++;
+    lateAfterOutage |= millis >= OUTAGE_MILLIS && lateCalls > Math.max(usual(), lateRate);
+    // A fault of the cluster's own can bunch calls before they reach the earlier service.
+    burstRate = recovering ? burstRate : Math.max(burstRate, lateRate);
+  }
+
+  private int secondsOffset() {
+    return Math.floorMod(secondEnd, 1000);
+  }
+
   boolean recovering() {
     return recovering;
   }
@@ -165,6 +203,10 @@ public final class ServicePace {
 
   private long end() {
     return Math.max(endsAt, backlogAt + RETURN_MILLIS);
+  }
+
+  double share() {
+    return share;
   }
 
   double normal() {
@@ -197,14 +239,19 @@ public final class ServicePace {
     double least = share * LEAST_FOR_THE_CLUSTER;
     applies = evidence >= 4 && normal >= least * (1 - 0.75 / Math.sqrt(evidence));
     // Three standard errors of the whole cluster's rate, but never so much that a backlog stays.
-    double error = Math.min(0.08, 3 * Math.sqrt(share / Math.max(1, 2 * evidence)));
+    // Another service's outage leaves the rate to be learnt anew, and the higher ceiling has room.
+    double mostError = lateAfterOutage ? 1 - CEILING / CEILING_AFTER_OUTAGE : 0.08;
+    double error = Math.min(mostError, 3 * Math.sqrt(share / Math.max(1, 2 * evidence)));
     rate = Math.max(least, normal * (1 - error));
   }
 
   /** Counts the calls that have been asked for, been marked and left, and renews the room. */
   void advance(int demanded, int marks, int left, long now) {
     double base = Math.max(rate, burstRate);
-    boolean wide = afterOutage || ((refusing || refused) && normal < share * SMALL);
+    boolean wide =
+        afterOutage
+            || (lateAfterOutage && !recovering)
+            || ((refusing || refused) && normal < share * SMALL);
     double most = base * (wide ? CEILING_AFTER_OUTAGE : CEILING);
     ceiling.advance(marks, left, Math.max(most, LOWEST_CEILING), now);
     double perMilli = FAILED_RETRIES * base / 1000;
@@ -336,17 +383,24 @@ public final class ServicePace {
       silence = Math.max(silence, member.silenceMillis);
       sound |= member.backlog.sound();
     }
-    outgrown = applies && behind > 0 && (outgrown || behind > usual() * age / 1000);
+    outgrown = limitsHeld() && behind > 0 && (outgrown || behind > usual() * age / 1000);
     if (outgrown) {
       burstRate = Math.max(rate, burstRate) * (sound && !serviceSlow ? SPEED_UP : 1);
     }
     if (!recovering) {
       // Neither chance nor the rush after a hold-up that is no fault makes a burst.
-      boolean burst = demand - 3 * Math.sqrt(demand) > normal * (1000 + HOLD_UP_MILLIS) / 1000;
+      double known = lateAfterOutage ? usual() : normal;
+      boolean burst = demand - 3 * Math.sqrt(demand) > known * (1000 + HOLD_UP_MILLIS) / 1000;
       // A backlog's rate never falls, or refusals for its sake would slow it further.
       double held = backlog || outgrown ? Math.max(rate, burstRate) : 0;
-      burstRate = Math.max(held, burst && !serviceSlow ? demand : 0);
+      burstRate = Math.max(Math.max(held, lateRate), burst && !serviceSlow ? demand : 0);
     }
+    origins.add(Math.floorDiv(secondEnd, 1000) - 1, arrived);
+    // Late calls add to the normal rate only as far as the rate at which they arose.
+    double lateShare = Math.clamp((lateRate - arrived) / Math.max(1, lateCalls), 0, 1);
+    anyLate &= lateCalls > 0 || backlog;
+    lateAfterOutage &= lateCalls > usual() || backlog;
+    lateRate = lateCalls = 0;
     // A first rate may be learnt in trouble, but not while part of the load is cut off.
     boolean calm = applies ? !disturbed && !serviceSlow : silence < 1000;
     skipped = calm ? 0 : skipped + 1;
@@ -359,6 +413,7 @@ public final class ServicePace {
             && silence < OUTAGE_MILLIS;
     long late = now - secondEnd > HOLD_UP_MILLIS ? now - secondEnd : 0;
     for (Member member : members) {
+      member.calls += (int) Math.round(lateShare * member.lateCalls);
       if (!kept && (skipped == 0 || skipped > MOST_SECONDS_SKIPPED)) {
         member.normal.addSecond(member.calls, seconds);
       } else if (!kept && onlyUneven) {
@@ -366,7 +421,7 @@ public final class ServicePace {
       } else {
         member.normal.skipSecond();
       }
-      member.calls = 0;
+      member.calls = member.lateCalls = 0;
     }
     addUp();
     secondEnd += late + 1000;

@@ -26,7 +26,7 @@ record Launcher(
     CallIntake calls) {
   void launch(RunningSaga saga, SagaModel model, List<Planner.Piece> pieces, int tryNumber) {
     long since = tryNumber > 0 ? context.now() : readySince(saga);
-
+    saga.lateMillis = tryNumber > 0 ? 0 : lateMillis(saga);
     saga.phaseAt = context.now();
     int first = saga.branches.size();
     for (Planner.Piece piece : pieces) {
@@ -79,21 +79,22 @@ record Launcher(
           store.putDetail(
               saga, index, new SagaStore.Detail(piece.name(), Bytes.EMPTY, piece.byDefault(), key));
         }
-        branch.time =
-            calls.add(
-                branch.target.type(),
-                Call.of(
-                        saga.address,
-                        saga.keyOf(index),
-                        purpose,
-                        piece.name(),
-                        piece.body(),
-                        Bytes.EMPTY,
-                        null,
-                        key,
-                        saga.epoch)
-                    .traced(saga.trace),
-                since);
+        Call call =
+            Call.of(
+                    saga.address,
+                    saga.keyOf(index),
+                    purpose,
+                    piece.name(),
+                    piece.body(),
+                    Bytes.EMPTY,
+                    null,
+                    key,
+                    saga.epoch)
+                .traced(saga.trace);
+        if (branch.onlyReads) {
+          calls.noteRead(branch.target.type(), call, piece.byDefault().length > 0);
+        }
+        branch.time = calls.addLate(branch.target.type(), call, since, saga.lateMillis);
       }
       case CHILDREN -> family.launch(saga, index, piece.body());
       case SIGNAL, OPTIONAL_SIGNAL -> {
@@ -109,6 +110,7 @@ record Launcher(
       RunningSaga saga, SagaModel model, int index, Planner.Piece piece, int tryNumber) {
     store.replaceBranch(saga, index, piece.branch());
     timeWait(model, piece.branch());
+    saga.lateMillis = 0;
     saga.phaseAt = context.now();
     launch(saga, model, index, piece, tryNumber, saga.phaseAt);
   }
@@ -129,6 +131,22 @@ record Launcher(
       }
     }
     return saga.startedAt;
+  }
+
+  /** What the stage that has just ended makes of {@link RunningSaga#lateMillis}. */
+  private int lateMillis(RunningSaga saga) {
+    int stage = saga.branches.isEmpty() ? 0 : saga.branches.getLast().stage;
+    for (int i = saga.branches.size() - 1; i >= 0 && saga.branches.get(i).stage == stage; i--) {
+      Branch last = saga.branches.get(i);
+      if (last.kind == Branch.Kind.CALL && !saga.hasPagesLeft()) {
+        long late = calls.lateMillis(last.target.type(), context.now() - saga.phaseAt);
+        // A stage that had no work leaves the same branches last, and has taken no time.
+        return stage < saga.stages - 2 ? saga.lateMillis : (int) Math.min(late, Integer.MAX_VALUE);
+      } else if (last.kind != Branch.Kind.OBJECT) {
+        return 0;
+      }
+    }
+    return saga.lateMillis;
   }
 
   private void timeWait(SagaModel model, Branch branch) {

@@ -91,6 +91,9 @@ final class RunningSaga extends SagaRow {
   /** The one branch of a spilled saga that keeps its detail, as the likeliest to be read next. */
   @Nullable Branch lastDetailed;
 
+  /** By how much its last call was too slow, until its next call or wait. It is not stored. */
+  int lateMillis;
+
   // Only a resident saga has these. See ResidentSagas and IdleSagas.
   int number = NOT_RESIDENT;
   SagaStore.@Nullable Origin origin;

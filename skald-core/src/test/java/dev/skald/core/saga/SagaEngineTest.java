@@ -130,6 +130,19 @@ public class SagaEngineTest {
     }
 
     @Override
+    public long addLate(String service, Call call, long since, long lateMillis) {
+      return add(service, call, since);
+    }
+
+    @Override
+    public long lateMillis(String service, long tookMillis) {
+      return 0;
+    }
+
+    @Override
+    public void noteRead(String service, Call read, boolean optional) {}
+
+    @Override
     public boolean drop(String service, long ticket, StepKey key) {
       return !made;
     }

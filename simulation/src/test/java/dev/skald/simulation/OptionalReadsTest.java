@@ -1,0 +1,37 @@
+package dev.skald.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A read that sales can do without fails or hangs, while its service still takes their charges. */
+@ParameterizedClass
+@MethodSource("dev.skald.simulation.Market#seeds")
+class OptionalReadsTest {
+  private final long seed;
+
+  OptionalReadsTest(long seed) {
+    this.seed = seed;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {503, 0})
+  void itCostsASaleOnlyItsOwnTime(int status) {
+    Market market = new Market(seed, 1, 1, Duration.ofSeconds(5), 0, 0);
+    market.type = "vetted";
+    market.rate = 150;
+    market.run(10);
+    market.historyStatus = status;
+    long began = market.run(25);
+
+    assertThat(market.visits.stream().filter(visit -> visit.refused).count())
+        .as("refused %s", market)
+        .isZero();
+    assertThat(market.missedDeadlines()).as("%s", market).isZero();
+    assertThat(market.p99(began, began + 20_000)).as("%s", market).isLessThan(1500);
+  }
+}
