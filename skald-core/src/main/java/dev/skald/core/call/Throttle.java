@@ -200,7 +200,7 @@ final class Throttle {
     if (windowOf(call).room(now) <= calls.size(CallQueue.NEW) && !scattered(call)) {
       unseen.add(call);
     }
-    if (ServicePace.BY_ORIGINS && lateMillis > 0 && !declaresRate) {
+    if (lateMillis > 0 && !declaresRate) {
       double pace = pacer.arrivedLate(lateMillis, now);
       if (!congested(now)) {
         admission.expectAtLeast(pace);

@@ -109,12 +109,12 @@ public final class Pacer {
   }
 
   public boolean hasRoomForNew(long now) {
-    if (!applies()) {
+    if (!recovering()) {
       return true;
     }
     synchronized (pace) {
       advance(now);
-      return !applies() || pace.ceiling.hasRoomForNew();
+      return !recovering() || pace.ceiling.hasRoomForNew();
     }
   }
 
@@ -134,7 +134,7 @@ public final class Pacer {
 
   /** Whether so many new calls are more than may wait for room ahead of held-back ones. */
   public boolean overflows(int newCalls) {
-    return applies() && newCalls > Math.min(8, 2 * ownPace) + ownPace / 10;
+    return recovering() && newCalls > Math.min(8, 2 * ownPace) + ownPace / 10;
   }
 
   /** Takes a call whose cause arose {@code age} ago, and says whether it is new or was delayed. */

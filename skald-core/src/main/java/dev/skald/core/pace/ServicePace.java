@@ -19,9 +19,6 @@ public final class ServicePace {
   /** A shorter hold-up is no fault, since the rush after it adds only a quarter to its second. */
   public static final long HOLD_UP_MILLIS = 250;
 
-  /** Off for the trial of a ceiling that always holds. See journal/one-ceiling.md. */
-  public static final boolean BY_ORIGINS = false;
-
   /** A hold-up that lasts this long is an outage. */
   static final long OUTAGE_MILLIS = 3000;
 
@@ -136,7 +133,6 @@ public final class ServicePace {
   private boolean refused;
 
   private int skipped;
-  private int quietSeconds;
 
   /** For how long the service, or an outage's missing clients, have kept calls few. */
   private long starvedMillis;
@@ -354,7 +350,7 @@ public final class ServicePace {
     for (Member member : members) {
       backlog |= member.backlog.waits();
     }
-    disturbed |= recovering || refusing || (backlog && normal > 0);
+    disturbed |= recovering || refusing;
     if (now >= secondEnd) {
       endSecond(backlog, now);
     }
@@ -392,9 +388,12 @@ public final class ServicePace {
       burstRate = Math.max(rate, burstRate) * (sound && !serviceSlow ? SPEED_UP : 1);
     }
     if (!recovering) {
-      // The ceiling always holds, and grows while calls wait for it and the service is sound.
-      double growth = sound && !serviceSlow && arrived > usual() ? SPEED_UP : 1;
-      burstRate = backlog || outgrown ? Math.max(rate, burstRate) * growth : 0;
+      // Neither chance nor the rush after a hold-up that is no fault makes a burst.
+      double known = lateAfterOutage ? usual() : normal;
+      boolean burst = demand - 3 * Math.sqrt(demand) > known * (1000 + HOLD_UP_MILLIS) / 1000;
+      // A backlog's rate never falls, or refusals for its sake would slow it further.
+      double held = backlog || outgrown ? Math.max(rate, burstRate) : 0;
+      burstRate = Math.max(Math.max(held, lateRate), burst && !serviceSlow ? demand : 0);
     }
     origins.add(Math.floorDiv(secondEnd, 1000) - 1, arrived);
     // Late calls add to the normal rate only as far as the rate at which they arose.
@@ -407,8 +406,7 @@ public final class ServicePace {
     skipped = calm ? 0 : skipped + 1;
     double seconds = Math.clamp(CALLS_AVERAGED / normal, LEAST_SECONDS, MOST_SECONDS);
     // The rate is what a backlog drains by, so it does not fall until that has gone.
-    quietSeconds = arrived < STARVED * normal ? quietSeconds + 1 : 0;
-    boolean kept = applies && quietSeconds > 0 && (behind > normal || quietSeconds < 30);
+    boolean kept = applies && behind > normal && arrived < STARVED * normal;
     boolean onlyUneven =
         applies
             && !(afterOutage || serviceSlow || serviceFull || refusing)
