@@ -14,6 +14,9 @@
 
 **Siblings,** read. The same holds for a signal that 0.6.0 took from a handler, a client or an event with no id, for one that a leader of 0.6.0 takes during the roll, and for one that this build takes before the application has its first webhook.
 
-**Test.** `checks/finds/upgrade-credits-entered-payment`.
+**Fix.** The fallback now needs proof, where it needed the lack of a row. As a saga that awaits signals ends, the row of its id gets the names of those that came from no event.
+A saga that ended before format 7 has no such proof, and its late events get 409, as they did on 0.6.0. This also covers signals from before the application's first webhook, and needs no further row for a client's or a handler's signal.
 
-**Open.**
+**Cost.** One more hash and one small write as such a saga ends. An event with no id that 0.6.0 took still counts as one of the ledger's.
+
+**Tests.** `WebhookRepeatsTest.norIfAClientGaveItThatSignalUnderTheLastRelease`, and the check.

@@ -87,6 +87,8 @@ class RemoteStepsTest {
         "{'later': [{}], 'voucherCode': 'V', 'expires': '2030-01-31T09:00:00Z'} | COMPLETED",
         "{'voucher_code': 'V', 'expires': '2030-01-31T09:00:00Z'} | RUNNING",
         "{'voucherCode': 'V', 'expires': '2030-01-31T09:00:00Z', 'gift_note': 'Hi'} | RUNNING",
+        "{'voucher_code': 'V', 'voucherCode': 'V', 'expires': '2030-01-31T09:00:00Z'} | COMPLETED",
+        "{'voucherCode': 'V', 'expires': '2030-01-31T09:00:00Z', 'giftNote': null, 'gift_note': null} | COMPLETED",
         "{'voucherCode': null, 'expires': '2030-01-31T09:00:00Z'} | RUNNING",
         "{'voucherCode': 7, 'expires': '2030-01-31T09:00:00Z'} | RUNNING",
         "{'voucherCode': 'V', 'expires': 1896080400000} | RUNNING",

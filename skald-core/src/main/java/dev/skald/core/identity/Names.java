@@ -86,7 +86,7 @@ public final class Names {
     return rowOf(saga, hash(begin(PASSED_OVER_SIGNAL, saga).string(signal).i64(valueHash)));
   }
 
-  /** The row that says that a saga has taken a signal that came with no event's id. */
+  /** The row that says that a saga has taken a signal from an event with no id. */
   public Key rowOfSignalOutsideLedger(Address saga, String signal) {
     return rowOf(saga, hash(begin(SIGNAL_OUTSIDE_LEDGER, saga).string(signal)));
   }

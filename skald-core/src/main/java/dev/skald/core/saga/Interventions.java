@@ -280,7 +280,7 @@ final class Interventions {
               false,
               (saga, plan, step) -> valueOf(message, plan));
       if (taken) {
-        new LateEvents(context).taken(message);
+
         confirm(message.saga(), message.replyTo());
       } else if (message.replyTo()
           != null) { // The plan expects such signals, so no operator is told.

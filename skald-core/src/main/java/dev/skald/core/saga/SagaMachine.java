@@ -661,6 +661,7 @@ final class SagaMachine {
     journal.ended(saga, result);
     inDoubt.ended(saga);
     unusedSignals.ended(saga);
+    new LateEvents(context).ended(saga);
     ReplyTo replyTo = saga.hasCallback ? store.origin(saga).replyTo() : null;
     if (replyTo != null) {
       outbox.post(callbackOf(saga, result, replyTo));

@@ -61,8 +61,6 @@ public final class Catalog {
   private final ClassPath classPath;
 
   /** Throws IllegalArgumentException, naming the mistake, if the application is not well formed. */
-  private final boolean hasWebhooks;
-
   public Catalog(App app) {
     this(app, 0, new ClassPath(0, 0));
   }
@@ -76,7 +74,7 @@ public final class Catalog {
   public Catalog(App app, long code, ClassPath classPath, int format) {
     this.classPath = classPath;
     this.code = code;
-    hasWebhooks = !app.webhooks().isEmpty();
+
     codecs = new Codecs(app);
     answerTypes = new AnswerTypes(codecs::versionOf);
     keptResults = new KeptResults(codecs, answerTypes);
@@ -115,10 +113,6 @@ public final class Catalog {
     digest = manifest.identity();
     manifestDigest = manifest.digest();
     indexStamp = stampOf(classPath.forIndexes());
-  }
-
-  public boolean hasWebhooks() {
-    return hasWebhooks;
   }
 
   private void indexSagas(String type) {

@@ -45,6 +45,7 @@ public final class SagaModel {
   private final String part;
   private final long tightestMillis;
   private final boolean childType;
+  private final boolean awaitsSignals;
   private final int endMeasures;
   private final int[] stepMeasures;
 
@@ -57,6 +58,7 @@ public final class SagaModel {
     for (Plan.Entry<Object> step : saga.steps()) {
       signals.add(codecs.codec(step.signalType()));
     }
+    awaitsSignals = saga.steps().stream().anyMatch(step -> step.kind().waits());
     terms =
         new Terms(
             saga.version(), shapeOf(saga), saga.deadline().toMillis(), saga.independentUndos());
@@ -228,6 +230,10 @@ public final class SagaModel {
 
   public int stages() {
     return saga.steps().getLast().stage() + 1;
+  }
+
+  public boolean awaitsSignals() {
+    return awaitsSignals;
   }
 
   /** The index of the step that waits for this signal, or -1. */

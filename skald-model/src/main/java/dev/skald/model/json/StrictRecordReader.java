@@ -98,7 +98,7 @@ final class StrictRecordReader extends StdDeserializer<Object> {
     for (; index != PropertyNameMatcher.MATCH_END_OBJECT; index = parser.nextNameMatch(names)) {
       if (index < 0) {
         List<String> known = Arrays.stream(fields).map(Field::name).toList();
-        if (WorkerJson.mayPassOver(parser.currentName(), known, context)) {
+        if (WorkerJson.mayPassOver(parser.currentName(), known, parser, context)) {
           parser.nextToken();
           parser.skipChildren();
           continue;

@@ -13,7 +13,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Reads a worker's result by the rules for a client's body. Workers are deployed first, so it
- * passes over a field that the type lacks, unless that is one of its own in another spelling.
+ * passes over a field that the type lacks, unless that stands in for one of its own in another
+ * spelling.
  */
 public final class WorkerJson {
   private static final JsonMapper MAPPER =
@@ -29,21 +30,31 @@ public final class WorkerJson {
   public static <T> T read(byte[] json, Class<T> type) {
     Object plain = PlainReader.FROM_CLIENTS.read(Json.plainType(type), json);
     @Nullable T value =
-        type.isInstance(plain) ? type.cast(plain) : Json.read(MAPPER.readerFor(type), json);
+        type.isInstance(plain)
+            ? type.cast(plain)
+            : Json.read(MAPPER.readerFor(type).withAttribute(WorkerJson.class, json), json);
     if (value == null) {
       throw new BadJsonException("The result must not be null");
     }
     return value;
   }
 
-  /** Whether a field that is not one of those known may be passed over. */
-  static boolean mayPassOver(String name, Collection<?> known, DeserializationContext context) {
-    return !context.isEnabled(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-        && known.stream().noneMatch(own -> letters(own).equalsIgnoreCase(letters(name)));
+  /** Whether the field at which the parser stands, and which is not known, may be passed over. */
+  static boolean mayPassOver(
+      String name, Collection<?> known, JsonParser parser, DeserializationContext context) {
+    return context.getAttribute(WorkerJson.class) instanceof byte[] whole
+        && known.stream()
+            .map(Object::toString)
+            .filter(own -> letters(own).equalsIgnoreCase(letters(name)))
+            .allMatch(
+                own ->
+                    Json.tree(whole)
+                        .at(parser.streamReadContext().pathAsPointer().head())
+                        .has(own));
   }
 
-  private static String letters(Object name) {
-    return name.toString().replace("_", "").replace("-", "");
+  private static String letters(String name) {
+    return name.replace("_", "").replace("-", "");
   }
 
   /** For the types that have no {@link StrictRecordReader}. */
@@ -57,7 +68,7 @@ public final class WorkerJson {
         String name) {
       Collection<Object> known =
           Objects.requireNonNullElse(reader.getKnownPropertyNames(), List.of());
-      if (!mayPassOver(name, known, context)) {
+      if (!mayPassOver(name, known, parser, context)) {
         throw Problems.field(parser, "is unknown; the fields are " + known);
       }
       return false;

@@ -21,6 +21,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.deploy.KeptKeys;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.node.http.HttpServer.Limits;
 import dev.skald.node.webhook.Webhooks;
 import dev.skald.testkit.cluster.Cluster;
@@ -38,6 +39,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One event has one outcome in a simulated cluster, whatever is deployed between its repeats. */
 class WebhookRepeatsTest extends ApiFixture {
@@ -389,6 +392,36 @@ class WebhookRepeatsTest extends ApiFixture {
     Delivery credit = Delivery.call(new Till.Add(5), "t1", "e1", created);
     assertThat(post("psp", unnamed.orElse(credit))).isEqualTo(409);
     assertThat(cents("t1")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfAClientGaveItThatSignalUnderTheLastRelease(boolean endedThen) throws IOException {
+    restartOn(Format.oldestWritten());
+    begin("psp");
+    Receipt receipt = new Receipt(Instant.EPOCH, null);
+    send(Request.start("bill", "b", Json.write(1), 0));
+    if (!endedThen) {
+      restartOn(Format.newest());
+    }
+    assertThat(
+            send(new Request.Signal(new Address("bill", "b"), "paid", Json.write(receipt), ""))
+                .status())
+        .isEqualTo(200);
+    restartOn(Format.newest());
+    cluster.time().skip(3 * DAY);
+    cluster.time().runFor(60_000);
+
+    assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt).orElse(add("t1", 5))))
+        .isEqualTo(409);
+    assertThat(cents("t1")).isZero();
+  }
+
+  private void restartOn(int format) {
+    cluster.nodes().forEach(node -> node.knowFormat(format));
+    cluster.nodes().forEach(Node::crash);
+    cluster.nodes().forEach(Node::start);
+    cluster.time().runFor(15_000);
   }
 
   @Test
