@@ -6,7 +6,7 @@ An independent tester found five wrong answers in the gaps between special cases
 
 | guarantee, while at most one clock is wrong at a time | rule |
 | --- | --- |
-| Nothing falls due early. | Only readings that held together agree. When a clock steps forward, a peer that was ahead must be asked again before it counts. |
+| Nothing falls due early. | Only readings that held together agree. When a clock steps forward, a peer that was ahead must be asked again before it counts, and likewise backwards. |
 | The time that handlers read never goes back, under any leader. | A certain time is a floor for all later ones. A new leader takes its floor from the last batch's dates. |
 | No wait counts from before a suspension. | A follower takes no batch that could hide over 250 ms of one, and each new leader adds that much to the last batch. |
 | No outage lengthens an answered wait by more than that. | A date that an earlier batch gave is never distrusted. |

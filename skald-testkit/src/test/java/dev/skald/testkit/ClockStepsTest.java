@@ -127,6 +127,24 @@ class ClockStepsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"3,1,0", "3,1,2", "5,1,0", "5,1,2"})
+  void clocksThatAreSlowInTurnShortenNoWait(int copies, int first, int second) {
+    begin(copies);
+    nodes.get(first).setClockError(-DAY);
+    time.runFor(2000);
+    nodes.get(first).crash();
+    nodes.get(first).setClockError(0);
+    nodes.get(second).setClockError(-DAY);
+    time.runFor(900);
+    assertThat(status("w")).isEqualTo("running");
+    nodes.get(second).setClockError(0);
+    nodes.get(first).start();
+    time.runFor(WAIT_MILLIS - 100);
+
+    assertThat(status("w")).isEqualTo("running");
+  }
+
+  @ParameterizedTest
   @CsvSource({"0,false", "1,false", "0,true", "1,true"})
   void noTurnIsDatedBackWhenAFastClockIsOutvoted(int fast, boolean leaderDies) {
     begin(3);

@@ -79,6 +79,15 @@ final class PeerClock {
         || reading > ceiling(heardAt) + toleranceMillis;
   }
 
+  /**
+   * Whether its latest reading is that far below its last answer's floor, or the first for long.
+   */
+  boolean hasSteppedBack(long toleranceMillis, long freshMillis) {
+    return answer == UNKNOWN
+        || heardAt - answeredAt > freshMillis
+        || reading < answer + heardAt - answeredAt - toleranceMillis;
+  }
+
   /** Its latest readings were taken after {@code asked}. */
   void bound(long asked) {
     lastAskedAt = Math.max(lastAskedAt, asked);

@@ -96,7 +96,7 @@ public final class ShardClock {
   /** When a peer's clock was last newly found ahead of this one, as it is after a suspension. */
   private long overtakenAt = UNKNOWN;
 
-  /** When this clock was last seen to step forward, or a peer's to step past it. */
+  /** When this clock was last seen to step, or a peer's to step past it. */
   private long steppedAt = UNKNOWN;
 
   public ShardClock(Loop loop, ShardSpec spec, int node) {
@@ -184,6 +184,9 @@ public final class ShardClock {
     if (echoed && at - roundTrip + ROUNDING_MILLIS >= Math.max(wokeAt, steppedAt)) {
       if (reading > own + TOLERANCE_MILLIS && peer.hasStepped(TOLERANCE_MILLIS, FRESH_MILLIS)) {
         stepped(at);
+      } else if (reading + roundTrip < own - TOLERANCE_MILLIS
+          && peer.hasSteppedBack(roundTrip + TOLERANCE_MILLIS, FRESH_MILLIS)) {
+        steppedBack(at);
       }
       peer.bound(at - roundTrip);
       ownAheadWhenAsked = ownAhead;
@@ -243,6 +246,8 @@ public final class ShardClock {
       woke(at);
     } else if (own - at - ownAhead > TOLERANCE_MILLIS) {
       stepped(at);
+    } else if (own - at - ownAhead < -TOLERANCE_MILLIS) {
+      steppedBack(at);
     }
     ownAhead = own - at;
     return own;
@@ -256,6 +261,14 @@ public final class ShardClock {
     steppedAt = at;
     for (PeerClock peer : peers) {
       peer.outdated |= peer.floor(at) > at + ownAhead + TOLERANCE_MILLIS;
+    }
+  }
+
+  /** The same for a peer that was behind, which would date the start of a wait too early. */
+  private void steppedBack(long at) {
+    steppedAt = at;
+    for (PeerClock peer : peers) {
+      peer.outdated |= peer.bounded() && peer.ceiling(at) < at + ownAhead - TOLERANCE_MILLIS;
     }
   }
 
