@@ -102,7 +102,7 @@ class IndexPropertyTest {
       }
       Catalog catalog = new Catalog(app);
       Deployment deployment = new Deployment(cluster, caller, app);
-      deployment.check(catalog.manifest(), false);
+      deployment.check(catalog.manifest(), true); // A changed @Added needs force.
       deployment.finish();
       write(caller, random);
       cluster.time().runFor(500);
