@@ -6,7 +6,7 @@
 
 **Trigger.** Many objects each have one schedule with a large event and a slow handler, and they fall due together.
 
-**Seen.** `checks/finds/waiting-bodies-fill-the-heap` has 800 events of 900 KB, which take 200 ms each. The heap ran out in 3 runs of 3. With a quick handler the node stayed up (one run, for 25 s).
+**Seen.** `checks/finds/waiting-bodies-fill-the-heap` has 800 events of 900 KB, which take 200 ms each. The node halted in 3 runs of 3. Two logged that error, and the third exited with 70 and logged no cause. With a quick handler the node stayed up (one run, for 25 s).
 So did 0.6.0 (two runs, for 25 and 60 s). With 1,000 events of 400 KB and 50 ms it stayed up too (one run, for 30 s).
 
 **Cause** (read). `Firings.fire` queues a `Due`, which holds the event's body, and charges 0 bytes for it. `Backlog.awaited` holds it too. A line takes 1,024 for each handler and shard. 0.6.0 queued only the `Timer`, and read the row again.
