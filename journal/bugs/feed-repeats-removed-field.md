@@ -17,4 +17,12 @@ That was so in 2 runs of 2. With the property named `sum` it passed, and on 0.6.
 - A field that was removed for good is in every later entry, though no read or export shows it. That includes one that `WRITE_ONLY` hid, which now reaches a Kafka topic.
 - The entry's `typeHash` is still that of the build's own type.
 
-**Open.**
+**Fix.** A stored field that this build lacks is added only under a name that the build has no use for. A name is in use if the shown state has it, or if the state derives a property of that name, since `@JsonInclude` may leave that out.
+
+**A second bug in the same line.** The kept text is in stored form, which has control bytes as markers, such as before a small `Long` in an `Object` field. They went into the page, which was then no JSON. They are now taken out.
+
+**Cost.** The shown state is parsed once more, but only for an entry that has such fields. It was not timed.
+
+**Left.** A field that was removed for good is still in the feed under its stored name, even one that was hidden. A shard can't tell a removal from a rollback, after which the follower needs the field. `skald upgrade` now refuses a removal with no migration or `Unknown`, and either keeps the field out of the feed. So this takes `--force`, a stopped upgrade, or a removal under an earlier release.
+
+**Tests.** `FeedTest.butNotInPlaceOfAPropertyThatItDerives` and `andGivesItAsPlainJson`.

@@ -1,4 +1,4 @@
-"""A cart stores its total. `skald upgrade` deploys a build that removes that field and derives a property of the same name.
+"""A cart stores its total. `skald upgrade --force` deploys a build that removes that field and derives a property of that name.
 It fails if the feed's state for a later change has another total than a read gives. CONTROL=1 names the property `sum`."""
 import atexit
 import json
@@ -16,7 +16,7 @@ c = Cluster("Carts", build("Carts.java", 1), nodes=1, options=["--shards", 1], s
 atexit.register(skald, "down", "--dir", c.dir)
 run(c, "up")
 add(500)
-run(c, "upgrade", "--classpath", build("Carts.java", 3 if CONTROL else 2))
+run(c, "upgrade", "--force", "--classpath", build("Carts.java", 3 if CONTROL else 2))
 follow = ["follow", "cart", "--cursor-file", c.dir + "/cursors"]
 run(c, *follow)
 cursors = c.ask("GET", "/v1/changes/cart")[1]["next"]

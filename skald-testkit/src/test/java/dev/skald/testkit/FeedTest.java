@@ -3,6 +3,8 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
@@ -137,7 +139,7 @@ class FeedTest {
     assertThatThrownBy(tills::poll).hasMessageContaining("recorded no state");
   }
 
-  record Loyal(long total, long points) {
+  record Loyal(long total, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long points) {
     @Exposed
     record Add(long amount) implements Event<Loyal> {
       @Override
@@ -159,6 +161,58 @@ class FeedTest {
     assertThat(tills.poll())
         .map(change -> change.state().orElseThrow())
         .containsExactly(new Loyal(5, 1), new Loyal(6, 1));
+  }
+
+  record Noted(long total, Object note) {
+    @Exposed
+    record Add(long amount) implements Event<Noted> {
+      @Override
+      public Noted apply(Noted till, Turn<Noted> turn) {
+        return new Noted(till.total + amount, amount);
+      }
+    }
+  }
+
+  @Test
+  void andGivesItAsPlainJson() throws Refusal {
+    Sim sim = Sim.of(App.named("tills").object("till", new Noted(0, "")).addToFeed("till"));
+    var tills = sim.follow(Noted.class);
+    sim.send(new Noted.Add(5), "a"); // A small long is stored with a marker of its class.
+    sim.forceDeploy(FULL).finish();
+
+    assertThat(tills.poll())
+        .map(change -> change.state().orElseThrow().note().toString())
+        .containsExactly("5");
+  }
+
+  record Derived(long total) {
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long points() {
+      return total % 7;
+    }
+
+    @Exposed
+    record Add(long amount) implements Event<Derived> {
+      @Override
+      public Derived apply(Derived till, Turn<Derived> turn) {
+        return new Derived(till.total + amount);
+      }
+    }
+  }
+
+  @Test
+  void butNotInPlaceOfAPropertyThatItDerives() throws Refusal {
+    Sim sim = Sim.of(App.named("tills").object("till", new Loyal(0, 0)).addToFeed("till"));
+    var tills = sim.follow(Loyal.class);
+    sim.send(new Loyal.Add(5), "a");
+    sim.forceDeploy(App.named("tills").object("till", new Derived(0)).addToFeed("till")).finish();
+    sim.send(new Derived.Add(1), "a");
+    sim.send(new Derived.Add(1), "a");
+
+    assertThat(tills.poll())
+        .map(change -> change.state().orElseThrow())
+        .containsExactly(new Loyal(5, 5), new Loyal(6, 6), new Loyal(7, 0));
   }
 
   @Test

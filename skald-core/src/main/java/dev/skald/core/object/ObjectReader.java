@@ -192,12 +192,13 @@ public final class ObjectReader implements Owners {
   private byte[] showWhole(ObjectModel model, Address object, int version, byte[] state)
       throws Failure {
     UnknownFields unknown = new UnknownFields();
-    byte[] known = context.user.show(object, () -> model.show(model.read(version, state, unknown)));
+    byte[] whole =
+        context.user.show(object, () -> model.show(model.read(version, state, unknown), unknown));
     if (unknown.anyLost()) {
       throw Failure.duringDeploy(
           "the feed's next state of " + object.type() + " has a field that needs another build");
     }
-    return unknown.addKeptTo(known);
+    return whole;
   }
 
   /** For every type, how far overdue its oldest schedule is, if that is at the queue's front. */

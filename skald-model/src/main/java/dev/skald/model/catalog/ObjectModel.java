@@ -6,6 +6,8 @@ import dev.skald.api.Keyed;
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
 import dev.skald.model.json.Codec;
+import dev.skald.model.json.Json;
+import dev.skald.model.json.RecordField;
 import dev.skald.model.value.Immutability;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnknownFields;
@@ -18,9 +20,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** One object type: its handlers, and how its state is stored. */
 public final class ObjectModel {
+  /** The names of a state's derived properties, which an answer may leave out. */
+  private static final ClassValue<List<String>> DERIVED =
+      new ClassValue<>() {
+        @Override
+        protected List<String> computeValue(Class<?> state) {
+          return RecordField.derivedOf(Json.type(state)).stream().map(RecordField::name).toList();
+        }
+      };
+
   private final ObjectType<?> type;
   private final Codec<Object> codec;
   private final byte[] initial;
@@ -128,6 +140,17 @@ public final class ObjectModel {
   /** The state as clients see it. */
   public byte[] show(Object state) {
     return codec.write(state);
+  }
+
+  /** Also shows the stored fields that this build lacks, unless it has another use for a name. */
+  public byte[] show(Object state, UnknownFields unknown) {
+    byte[] shown = show(state);
+    if (!unknown.anyKept()) {
+      return shown;
+    }
+    JsonNode own = Json.tree(shown);
+    return unknown.addKeptTo(
+        shown, name -> own.has(name) || DERIVED.get(stateType()).contains(name));
   }
 
   void indexBy(List<IndexModel> declared) {

@@ -2,6 +2,7 @@ package dev.skald.model.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one turn has read, from its state and its collections, that this build has no field for. */
@@ -22,13 +23,32 @@ public final class UnknownFields {
     return lost != null;
   }
 
-  /** Gives the JSON object that shows the state, with the fields that were kept at its end. */
-  public byte[] addKeptTo(byte[] shown) {
-    if (kept.isEmpty() || shown[0] != '{') {
+  public boolean anyKept() {
+    return !kept.isEmpty();
+  }
+
+  /**
+   * Gives the JSON object that shows the state, with the fields that were kept at its end.
+   *
+   * @param taken names that have a meaning in this build, which no stored value may stand for
+   */
+  public byte[] addKeptTo(byte[] shown, Predicate<String> taken) {
+    if (shown[0] != '{') {
       return shown;
     }
-    String open = new String(shown, 0, shown.length - 1, UTF_8);
-    return (open + (open.length() > 1 ? "," : "") + kept + "}").getBytes(UTF_8);
+    StringBuilder json = new StringBuilder(new String(shown, 0, shown.length - 1, UTF_8));
+    byte[] members = (kept + "}").getBytes(UTF_8);
+    ValueReader in = new ValueReader(members, 0, members.length, null);
+    for (boolean first = true; in.hasMember(first, '}'); first = false) {
+      int from = in.position();
+      String name = in.name();
+      RawCoder.ANY.read(in);
+      if (!taken.test(name)) {
+        json.append(json.length() > 1 ? "," : "");
+        in.textSince(from).chars().filter(c -> !Marker.is(c)).forEach(c -> json.append((char) c));
+      }
+    }
+    return json.append('}').toString().getBytes(UTF_8);
   }
 
   /** Stops a turn whose write could erase something, or whose refusal may come of its absence. */
