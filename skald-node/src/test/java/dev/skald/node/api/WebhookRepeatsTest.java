@@ -356,7 +356,11 @@ class WebhookRepeatsTest extends ApiFixture {
     assertThat(post("psp", named)).isEqualTo(200);
     assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt))).isEqualTo(409);
     Delivery repeat = Delivery.call(new Till.Add(5), "t1", "e1", created);
-    assertThat(post("psp", named.orElse(repeat))).isIn(200, 409);
+    // One build can't mean two things by an id, but the next may add a fallback.
+    assertThat(post("psp", named.orElse(repeat))).isEqualTo(409);
+    code++;
+    serve(shop(0), "psp");
+    assertThat(post("psp", named.orElse(repeat))).isEqualTo(200);
     assertThat(cents("t1")).isZero();
   }
 
