@@ -84,7 +84,7 @@ class Echo:
 
 
 def taken(mood: str, amount: int) -> Taken:
-    mood = mood.removeprefix("stray ")
+    mood = mood.rpartition(" ")[2]
     if mood == "refuse":
         raise Refusal("sold out \U0001f39f")
     if mood == "throw":
@@ -99,10 +99,20 @@ def wsgi() -> Worker[Connection]:
             cursor.execute(STRAY, [id])
             cursor.execute("commit")
 
+    def in_savepoint(db: Connection, id: str, entered: threading.Event) -> None:
+        with suppress(RuntimeError, Error), db.transaction():
+            db.execute(STRAY, [id])
+            entered.set()
+            time.sleep(0.1)
+
     def run(step: Take, call: Context[Connection]) -> Taken:
         [(mood,)] = call.db.execute(ACT, [step.id, step.amount, call.key]).fetchall()
         if mood.startswith("stray"):
             threading.Thread(target=stray, args=[call.db.cursor(), step.id]).start()
+        if mood.startswith("savepoint"):
+            entered = threading.Event()
+            threading.Thread(target=in_savepoint, args=[call.db, step.id, entered]).start()
+            entered.wait()
         if mood == "swallow":
             with suppress(Error):
                 call.db.execute("select 1 / 0")
@@ -135,6 +145,13 @@ def asgi() -> AsyncWorker[AsyncConnection[Any]]:
             await cursor.execute(STRAY, [id])
             await cursor.execute("select 1 / 0")
 
+    async def in_savepoint(db: AsyncConnection[Any], id: str, entered: asyncio.Event) -> None:
+        with suppress(RuntimeError, Error):
+            async with db.transaction():
+                await db.execute(STRAY, [id])
+                entered.set()
+                await asyncio.sleep(0.1)
+
     async def echo(step: Any, *unused: object) -> Any:
         return step
 
@@ -143,6 +160,10 @@ def asgi() -> AsyncWorker[AsyncConnection[Any]]:
         if row["act"].startswith("stray"):
             strays.append(asyncio.create_task(stray(call.db.cursor(), step.id)))
             await asyncio.sleep(0)
+        if row["act"].startswith("savepoint"):
+            entered = asyncio.Event()
+            strays.append(asyncio.create_task(in_savepoint(call.db, step.id, entered)))
+            await entered.wait()
         if row["act"] == "swallow":
             with suppress(Error):
                 await call.db.execute("select 1 / 0")

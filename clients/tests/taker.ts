@@ -13,8 +13,10 @@ const Taken = z.object({ amount: Long, extra: z.string() });
 
 async function act(db: pg.PoolClient, id: string, amount: bigint, key: string): Promise<string> {
   const { rows } = await db.query<{ act: string }>("select act($1, $2, $3)", [id, amount, key]);
-  const mood = rows[0].act.replace("stray ", "");
-  if (mood !== rows[0].act) stray(db, id).catch(() => undefined);
+  const mood = rows[0].act.replace(/^(stray|builder|savepoint) /, "");
+  if (rows[0].act.startsWith("stray")) stray(db, id).catch(() => undefined);
+  if (rows[0].act.startsWith("builder")) strayBuilder(db, id);
+  if (rows[0].act.startsWith("savepoint")) await db.query("savepoint left_open");
   if (mood === "refuse") throw new Refusal("sold out \u{1F39F}");
   if (mood === "throw") throw new Error("a private detail");
   if (mood === "swallow") await db.query("select 1 / 0").catch(() => undefined);
@@ -25,6 +27,15 @@ async function stray(db: pg.PoolClient, id: string): Promise<void> {
   await db.query("select 1");
   await db.query("insert into effects values ($1, 1000)", [id]);
   await db.query("select 1 / 0");
+}
+
+/** Chains calls that give no promise, as a query builder's user does, where a throw would end the process. */
+function strayBuilder(db: pg.PoolClient, id: string): void {
+  setTimeout(() => {
+    db.escapeLiteral(id);
+    const chained = db.setMaxListeners(10).setMaxListeners(10);
+    chained.query("insert into effects values ($1, 1000)", [id]).catch(() => undefined);
+  }, 50);
 }
 
 const Mixed = z.object({

@@ -83,6 +83,15 @@ def test_code_that_outlives_a_run_changes_nothing(worker, database, key, mood, a
     assert database.effects(key) == ([] if mood else [5])
 
 
+@pytest.mark.parametrize("left", ["builder", "savepoint"])
+def test_a_refusal_stands_whatever_its_step_leaves_behind(worker, database, key, left):
+    database.feel(key, left + " refuse")
+    assert worker.run(key) == REFUSED
+    time.sleep(0.2)
+    assert worker.run(key) == REFUSED
+    assert database.effects(key) == []
+
+
 @pytest.mark.parametrize("mood, answer", [("throw", FAILED), ("", UNDONE)])
 def test_nor_does_code_that_outlives_an_undo(worker, database, key, mood, answer):
     worker.run(key)

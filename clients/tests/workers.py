@@ -1,7 +1,8 @@
 """A real PostgreSQL, and the workers under test.
 
 Their one step calls `act`, which records an effect and gives the id's mood: refuse, throw, swallow or huge. With the
-word `stray` before the mood, the step leaves code behind that records another effect, and then fails. While a
+word `stray` before the mood, the step leaves code behind that records another effect, and then fails. With
+`builder` that code chains its calls (in TypeScript), and with `savepoint` the step ends while one is open. While a
 test holds the id, an attempt that finds the mood `hang` waits there, with its effect made and not committed.
 """
 

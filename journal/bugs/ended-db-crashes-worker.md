@@ -16,4 +16,10 @@
 
 **Test.** `checks/finds/ended-db-crashes-worker`.
 
-**Open.**
+**Fix.** The view can't know whether a method gives a promise, so its answer serves as either. It takes any further calls, and rejects whoever awaits it. The rejection counts as handled, so one that nobody awaits ends nothing.
+
+**Rejected,** unbuilt. Throwing at once suits a builder, but ends the process when a timer calls `db.query(...).catch(...)`. Wrapping `db`'s members too would put proxies where libraries expect their own objects, which is how this bug came. So a ledger that gives `{ client }` must end that client itself, and `Ledger` now says so.
+
+**Cost.** None while the step runs. A late query's callback is never called.
+
+**Test of the fix.** `test_a_refusal_stands_whatever_its_step_leaves_behind`, with `builder`.

@@ -16,4 +16,10 @@
 
 **Test.** `checks/finds/open-savepoint-hides-refusal`.
 
-**Open.**
+**Fix.** If the rollback raises in place of the step's exception, the ledger ends the connection, which rolls back too, and raises the step's exception. The refusal is recorded on another connection. A `Worker` with threads had the bug too, and has the same fix.
+
+**Rejected,** unbuilt. Resetting psycopg's count of open savepoints would keep the connection, but that count is private. A step that *returns* with a savepoint open still fails, since a commit would keep half of that block.
+
+**Cost.** One new connection for each such refusal.
+
+**Test of the fix.** `test_a_refusal_stands_whatever_its_step_leaves_behind`, with `savepoint`.

@@ -7,7 +7,10 @@ export interface Entry {
 
 /** Keeps each call's answer in the transaction that has its effect. All of a service's workers must share it. */
 export interface Ledger<Db> {
-  /** Commits durably if `work` resolves, and rolls back if it rejects. It resolves only if it has committed. */
+  /**
+   * Commits durably if `work` resolves, and rolls back if it rejects. It resolves only if it has committed.
+   * The worker ends `db`'s own methods with the step. Any connection that lies deeper in `db` must end with this.
+   */
   transaction<T>(work: (db: Db) => Promise<T>): Promise<T>;
   find(db: Db, key: string): Promise<Entry | undefined>;
   /** It or the commit must fail if another transaction adds that key, or has added it. */

@@ -11,7 +11,7 @@ export async function lend<Db, T>(db: Db, step: (db: Db) => Promise<T>): Promise
         return typeof member === "function" && name !== "constructor" ? view(member) : member;
       },
       apply(method, self: unknown, values) {
-        if (settled) return Promise.reject(new Error("The step has ended, and its db with it. Await every query"));
+        if (settled) return refusedQuery();
         return Reflect.apply(method as () => unknown, self === lent ? db : self, values) as unknown;
       },
     });
@@ -21,4 +21,21 @@ export async function lend<Db, T>(db: Db, step: (db: Db) => Promise<T>): Promise
   } finally {
     settled = true;
   }
+}
+
+/**
+ * What a method gives once the step has settled. It may have been a query or a builder's first call, so this takes any
+ * further calls, and rejects whoever awaits it. A throw, or a rejection that nobody awaits, could end the process.
+ */
+function refusedQuery(): object {
+  const failure = Promise.reject(new Error("The step has ended, and its db with it. Await every query"));
+  failure.catch(() => undefined);
+  const query: object = new Proxy(failure, {
+    get(_, name) {
+      const member: unknown = Reflect.get(failure, name);
+      if (typeof member === "function") return member.bind(failure) as unknown;
+      return typeof name === "string" ? () => query : member;
+    },
+  });
+  return query;
 }

@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AbstractAsyncContextManager, AbstractContextManager, asynccontextmanager, contextmanager
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
-from ._loan import end_loan, lend
+from ._loan import Loan, end_loan
 
 Db = TypeVar("Db")
 
@@ -66,7 +66,7 @@ class Postgres(Generic[Db]):
 
     @contextmanager
     def transaction(self) -> Iterator[Db]:
-        with self._connect() as connection, connection.transaction(), lend(connection) as db:
+        with self._connect() as connection, Loan(connection) as loan, connection.transaction(), loan.view() as db:
             yield db
 
     def find(self, db: Any, key: str) -> Entry | None:
@@ -84,9 +84,11 @@ class AsyncPostgres(Generic[Db]):
 
     @asynccontextmanager
     async def transaction(self) -> AsyncIterator[Db]:
-        async with self._connect() as connection, connection.transaction():
-            with lend(connection) as db:
-                yield db
+        async with self._connect() as connection:
+            with Loan(connection) as loan:
+                async with connection.transaction():
+                    with loan.view() as db:
+                        yield db
 
     async def find(self, db: Any, key: str) -> Entry | None:
         return _entry(await (await db.execute(_FIND, [key])).fetchone())

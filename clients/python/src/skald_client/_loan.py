@@ -28,14 +28,37 @@ def _view_of(kind: type) -> Any:
     return View
 
 
-@contextmanager
-def lend(connection: Any) -> Iterator[Any]:
-    view = object.__new__(_view_of(connection.__class__))
-    view.__dict__, view.connection_lent, view.loan_ended = connection.__dict__, connection, False
-    try:
-        yield view
-    finally:
-        end_loan(view)
+class Loan:
+    """Enter it outside the connection's transaction, and its `view` inside."""
+
+    def __init__(self, connection: Any) -> None:
+        self._connection = connection
+        self._failure: BaseException | None = None
+
+    @contextmanager
+    def view(self) -> Iterator[Any]:
+        view = object.__new__(_view_of(self._connection.__class__))
+        view.__dict__, view.connection_lent, view.loan_ended = self._connection.__dict__, self._connection, False
+        try:
+            yield view
+        except BaseException as failure:
+            self._failure = failure
+            raise
+        finally:
+            end_loan(view)
+
+    def __enter__(self) -> "Loan":
+        return self
+
+    def __exit__(self, kind: object, raised: BaseException | None, traceback: object) -> None:
+        """psycopg won't roll back past a savepoint that the step left open, and raises in place of the step's refusal.
+
+        Ending the connection rolls back as well.
+        """
+        failure, self._failure = self._failure, None
+        if failure is not None and isinstance(raised, Exception) and raised is not failure:
+            self._connection.pgconn.finish()
+            raise failure
 
 
 def end_loan(view: Any) -> Any:
