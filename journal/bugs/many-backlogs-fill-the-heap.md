@@ -15,4 +15,8 @@ Here that comes to 9,000 times 32 keys of 1 KB.
 
 **Siblings** (read). A paused handler or a slow receiver opens backlogs in the same way. The rows stay due, so the next leader should fill its heap likewise. That was not run.
 
-**Open.**
+**Fix.** Their keys are charged to a budget of the node, a 48th of its heap. While that is spent, a backlog keeps only its first key.
+
+**Cost.** It then reads a page of 32 rows for each firing, unless other backlogs share that page. A backlog's few fixed keys are still bounded only by the number of backlogs.
+
+**Test.** `ScheduleBacklogTest.backlogsKeepTheirOrderWithinTheNodesBudget`, and the check.

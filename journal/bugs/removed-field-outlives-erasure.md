@@ -12,4 +12,6 @@
 
 **Still open.** After a rollback, a forced deploy, a stopped cluster's upgrade or a removal under 0.6.0, the field stays unseen and the metric passes. The operator can add an `Unknown`, or a migration whose old type has the field.
 
+Three cases of `DeploysTest` went back to a build that had never run. They now begin on it.
+
 **Test.** `SchemaTest.aStatesOwnFieldGoesOnlyInARollbackOrWhereItCanBeErased`.

@@ -14,4 +14,6 @@ So did 0.6.0 (two runs, for 25 and 60 s). With 1,000 events of 400 KB and 50 ms 
 **Siblings** (read). `Firings.aside` holds a `Due` for each schedule that sends to a slow receiver, and `Backlogs.await` one for each backlog behind a schedule that was put off.
 The rows stay due, so the next leader should fill its heap likewise. That was not run.
 
-**Open.**
+**Fix.** Lines and backlogs hold a `Ticket`, which has only the timer and its occurrence. The event is read again from its row when its turn comes, as in 0.6.0.
+
+**Test.** Only the check, since no budget counts what is no longer held.

@@ -1,6 +1,6 @@
 """The feed of changes, as a node takes and answers it."""
 
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Generic, TypeVar
 from urllib.parse import urlencode
 
@@ -54,7 +54,7 @@ def start_path(type_name: str, since: datetime | None) -> str:
         return f"/v1/changes/{type_name}"
     if since.utcoffset() is None:
         raise ValueError("A time needs its zone")
-    return f"/v1/changes/{type_name}?{urlencode({'from': round(since.timestamp() * 1000)})}"
+    return f"/v1/changes/{type_name}?{urlencode({'from': since.astimezone(UTC).isoformat()})}"
 
 
 def page_path(type_name: str, cursor: str, limit: int) -> str:

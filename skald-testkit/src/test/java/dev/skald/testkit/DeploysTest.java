@@ -21,6 +21,13 @@ class DeploysTest {
   private static final int SEEDS = Integer.getInteger("seeds", 12);
   private static final int CARDS = 5;
 
+  /** Only a build that has run may take a state's field away again. */
+  private static Sim upgraded() {
+    Sim sim = Sim.of(V1.app());
+    sim.upgrade(V2.app());
+    return sim;
+  }
+
   private static List<SagaRun<Void>> buyOnEachCard(Sim sim, String round) {
     List<SagaRun<Void>> runs = new ArrayList<>();
     for (int card = 0; card < CARDS; card++) {
@@ -93,7 +100,7 @@ class DeploysTest {
 
   @Test
   void anOlderBuildCarriesAddedFieldsOfStateAndOfCollections() throws Refusal {
-    Sim sim = Sim.of(V2.app());
+    Sim sim = upgraded();
     sim.send(new V2.Card.Bonus(), "ann");
     sim.send(new V2.Card.Charge(5, 0), "ann");
 
@@ -177,7 +184,7 @@ class DeploysTest {
 
   @Test
   void aRollbackThatWouldStrandASagaOrAScheduleIsRefusedAndChangesNothing() throws Refusal {
-    Sim sim = Sim.of(V2.app());
+    Sim sim = upgraded();
     SagaRun<Boolean> gift = sim.start(V2.GIFT, "g", new V1.Order("ann", 1));
     sim.send(new V2.Card.Charge(0, 5), "ann");
 
@@ -201,7 +208,7 @@ class DeploysTest {
   @Test
   void onceARollbackIsAnnouncedNoWorkIsMadeThatItWouldStrand() throws Refusal {
     App withoutSecondPlan = V2.with(List.of(V2.BUY_1));
-    Sim sim = Sim.of(V2.app());
+    Sim sim = upgraded();
     sim.deploy(withoutSecondPlan);
     sim.send(new V2.Card.Reorder("r"), "ann");
     sim.settle();

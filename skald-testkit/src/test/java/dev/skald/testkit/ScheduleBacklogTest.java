@@ -7,6 +7,8 @@ import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.Recurrence;
 import dev.skald.api.Turn;
+import dev.skald.core.memory.Budget;
+import dev.skald.core.memory.Use;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
@@ -107,12 +109,45 @@ class ScheduleBacklogTest {
     }
   }
 
-  private final Cluster cluster =
-      new Cluster(
-          App.named("tenants").object("tenant", new Tenant(0, 0, 0)),
-          new Layout(3, 1, 1, Settings.DEFAULT),
-          1,
-          null);
+  private Cluster cluster = clusterWith(Settings.DEFAULT);
+
+  private static Cluster clusterWith(Settings settings) {
+    return new Cluster(
+        App.named("tenants").object("tenant", new Tenant(0, 0, 0)),
+        new Layout(3, 1, 1, settings),
+        1,
+        null);
+  }
+
+  @Test
+  void backlogsKeepTheirOrderWithinTheNodesBudget() {
+    Settings usual = Settings.DEFAULT;
+    cluster =
+        clusterWith(
+            new Settings(
+                usual.retention(),
+                usual.checkpointBytes(),
+                usual.queueWindow(),
+                usual.eraseWithin(),
+                usual.cacheBytes(),
+                usual.replicas(),
+                2 << 20));
+    int tenants = 40;
+    long due = plan("t0", 50, Kind.LETTER, Kind.LETTER);
+    for (int i = 1; i < tenants; i++) {
+      send("t" + i, "plan", new Tenant.Plan(50, due, Kind.LETTER, Kind.LETTER));
+    }
+    runTo(due + 1000);
+    Budget keys =
+        cluster.node(cluster.leaders().get(0).leader()).host().budgets().of(Use.BACKLOG_KEYS);
+    assertThat(keys.used()).isBetween(keys.limit() / 2, keys.limit() + tenants * 200);
+    runTo(due + 60_000);
+
+    for (int i = 0; i < tenants; i++) {
+      assertFired("t" + i, 50);
+    }
+    assertThat(keys.used()).isZero();
+  }
 
   @Test
   void oneThatThrowsDoesNotMakeEachOfTheRestScanItsObject() {

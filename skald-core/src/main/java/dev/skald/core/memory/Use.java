@@ -40,6 +40,9 @@ public enum Use {
   /** Calls that wait behind a slow handler. */
   SLOW_CALLS(32),
 
+  /** The keys that objects' backlogs of schedules have read ahead. */
+  BACKLOG_KEYS(48),
+
   /** The effects of turns that run off the loop. */
   SIDE_TURNS(16),
 

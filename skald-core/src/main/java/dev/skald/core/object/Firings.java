@@ -1,6 +1,7 @@
 package dev.skald.core.object;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.api.Recurrence;
@@ -12,6 +13,7 @@ import dev.skald.core.journal.Entry;
 import dev.skald.core.metrics.Counters;
 import dev.skald.core.object.ScheduleOrder.Stall;
 import dev.skald.core.object.schedule.Backlogs;
+import dev.skald.core.object.schedule.Backlogs.Ticket;
 import dev.skald.core.object.schedule.Occurrences;
 import dev.skald.core.object.schedule.Schedule;
 import dev.skald.core.object.schedule.ScheduleBook;
@@ -73,7 +75,7 @@ final class Firings {
   private final Backlogs backlogs;
 
   /** The schedules that wait for a slow receiver, oldest first. */
-  private final ArrayDeque<Due> aside = new ArrayDeque<>();
+  private final ArrayDeque<Ticket> aside = new ArrayDeque<>();
 
   /** How many more firings have had their objects read. */
   private int readAhead;
@@ -155,9 +157,9 @@ final class Firings {
     fire(due.timer(), due.schedule(), Place.FIRST);
   }
 
-  private void fireFromLine(Due due) {
-    if (backlogs.isInLine(due)) {
-      fire(due.timer(), due.schedule(), Place.OUTSIDE);
+  private void fireFromLine(Ticket ticket) {
+    if (backlogs.isInLine(ticket)) {
+      fire(ticket.timer, requireNonNull(schedules.get(ticket.timer)), Place.OUTSIDE);
     }
   }
 
@@ -180,11 +182,12 @@ final class Firings {
     } else if (!first.timer().equals(timer)) {
       giveWay(due, first, place);
     } else if (slow.mustQueue(timer.object(), code)) {
-      Runnable attempt = () -> fireFromLine(due);
+      Ticket ticket = new Ticket(due);
+      Runnable attempt = () -> fireFromLine(ticket);
       if (schedule.isRequeued()
           ? slow.enqueueBacklog(timer.object(), code, attempt)
           : slow.enqueue(timer.object(), code, 0, attempt, null)) {
-        backlogs.awaitInLine(due);
+        backlogs.awaitInLine(ticket);
       } else {
         schedules.replace(timer, schedule, putOff(due, schedule.failures()));
       }
@@ -258,8 +261,9 @@ final class Firings {
       stall = Stall.WAITS_TO_DELETE;
       turns.checkDeletion(object, done);
       if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
-        backlogs.awaitInLine(due);
-        aside.add(due);
+        Ticket ticket = new Ticket(due);
+        backlogs.awaitInLine(ticket);
+        aside.add(ticket);
         return OVER;
       }
       consume(timer, schedule, recurrence, occurrence);

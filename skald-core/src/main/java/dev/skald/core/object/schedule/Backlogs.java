@@ -3,6 +3,7 @@ package dev.skald.core.object.schedule;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skald.core.memory.Budget;
 import dev.skald.core.object.schedule.ScheduleBook.Due;
 import dev.skald.core.object.schedule.ScheduleBook.Timer;
 import dev.skald.core.state.Key;
@@ -25,12 +26,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Backlogs {
   // The keys in memory: so many for all backlogs together, but within these bounds for each.
+  // While the node's budget is spent, each keeps only its first.
   private static final int KEYS = 8192;
   private static final int FEWEST_KEYS = 32;
   private static final int MOST_KEYS = 512;
 
+  /** About what a key in a sorted set takes, beside its bytes. */
+  private static final int KEY_OVERHEAD = 96;
+
   /** This leaves out the backlogs of schedules that wait in a line, since lines have limits. */
   private static final int MOST = 4096;
+
+  /** An occurrence that a backlog waits for. Its event, which may be large, stays in its row. */
+  public static final class Ticket {
+    public final Timer timer;
+    private final long occurrence;
+
+    public Ticket(Due due) {
+      timer = due.timer();
+      occurrence = due.occurrence();
+    }
+  }
 
   private final class Backlog {
     final Address object;
@@ -45,7 +61,7 @@ public final class Backlogs {
     @Nullable Key last;
 
     /** The occurrence that must have its turn before any of these. */
-    @Nullable Due awaited;
+    @Nullable Ticket awaited;
 
     /** Whether that turn will come from a line, and not from the shard's queue. */
     boolean inLine;
@@ -66,10 +82,19 @@ public final class Backlogs {
 
     void add(Key key) {
       if (unread == null || key.compareTo(unread) < 0) {
-        first.add(key);
-        if (first.size() > keysOfEach()) {
-          unread = first.removeLast();
+        if (first.add(key)) {
+          charge(key, 1);
         }
+        if (first.size() > (memory.hasRoom() ? keysOfEach() : 1)) {
+          unread = first.getLast();
+          remove(unread);
+        }
+      }
+    }
+
+    void remove(Key key) {
+      if (first.remove(key)) {
+        charge(key, -1);
       }
     }
   }
@@ -81,9 +106,18 @@ public final class Backlogs {
   /** Those that may be able to go on. They take turns. */
   private final ArrayDeque<Backlog> listed = new ArrayDeque<>();
 
-  Backlogs(Rows rows, Function<Key, Address> objectOf) {
+  private final Budget.Account memory;
+  private long bytes;
+
+  Backlogs(Rows rows, Budget.Account memory, Function<Key, Address> objectOf) {
+    this.memory = memory;
     this.rows = rows;
     this.objectOf = objectOf;
+  }
+
+  private void charge(Key key, int count) {
+    bytes += (long) count * (key.bytes().length + KEY_OVERHEAD);
+    memory.hold(bytes);
   }
 
   private int keysOfEach() {
@@ -108,24 +142,24 @@ public final class Backlogs {
 
   /** Holds its object's later schedules until this one, which has been put off, is replaced. */
   public void await(Due due) {
-    hold(due).inLine = false;
+    hold(new Ticket(due), false);
   }
 
   /** Holds all its object's schedules, while this one waits for a slow handler or receiver. */
-  public void awaitInLine(Due due) {
-    hold(due).inLine = true;
+  public void awaitInLine(Ticket ticket) {
+    hold(ticket, true);
   }
 
-  private Backlog hold(Due due) {
-    Backlog backlog = byObject.computeIfAbsent(due.timer().object(), Backlog::new);
-    backlog.awaited = due;
-    return backlog;
+  private void hold(Ticket ticket, boolean inLine) {
+    Backlog backlog = byObject.computeIfAbsent(ticket.timer.object(), Backlog::new);
+    backlog.awaited = ticket;
+    backlog.inLine = inLine;
   }
 
   /** False once the schedule has been replaced, or an earlier one has been set. */
-  public boolean isInLine(Due due) {
-    Backlog backlog = byObject.get(due.timer().object());
-    return backlog != null && backlog.inLine && due.equals(backlog.awaited);
+  public boolean isInLine(Ticket ticket) {
+    Backlog backlog = byObject.get(ticket.timer.object());
+    return backlog != null && backlog.inLine && ticket.equals(backlog.awaited);
   }
 
   /** Takes the first of the shard's queue, if its object has a backlog which it must join. */
@@ -134,7 +168,7 @@ public final class Backlogs {
     if (backlog == null
         || (backlog.awaited != null
             && !backlog.inLine
-            && rows.require(key, Schedule::read).occurrence() <= backlog.awaited.occurrence())) {
+            && rows.require(key, Schedule::read).occurrence() <= backlog.awaited.occurrence)) {
       return false;
     }
     backlog.last = backlog.reaches(key) ? backlog.last : key;
@@ -148,7 +182,7 @@ public final class Backlogs {
     if (backlog == null) {
       return false;
     }
-    if (backlog.awaited != null && schedule.occurrence() < backlog.awaited.occurrence()) {
+    if (backlog.awaited != null && schedule.occurrence() < backlog.awaited.occurrence) {
       resume(backlog);
     }
     if (backlog.reaches(key)) {
@@ -160,8 +194,8 @@ public final class Backlogs {
   void remove(Timer timer, Key key) {
     Backlog backlog = byObject.isEmpty() ? null : byObject.get(timer.object());
     if (backlog != null) {
-      backlog.first.remove(key);
-      if (backlog.awaited != null && backlog.awaited.timer().equals(timer)) {
+      backlog.remove(key);
+      if (backlog.awaited != null && backlog.awaited.timer.equals(timer)) {
         resume(backlog);
       }
     }
@@ -202,7 +236,7 @@ public final class Backlogs {
 
   /** A page serves every backlog that goes on in it, or each would read the rows of all. */
   private void readPage(Key from, Key end) {
-    KeyPage page = rows.pageOnce(from, end, keysOfEach());
+    KeyPage page = rows.pageOnce(from, end, memory.hasRoom() ? keysOfEach() : FEWEST_KEYS);
     Key to = requireNonNullElse(page.next(), end);
     Map<Address, Backlog> served = new HashMap<>();
     for (Backlog backlog : byObject.values()) {

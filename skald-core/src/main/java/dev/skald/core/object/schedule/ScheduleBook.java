@@ -3,6 +3,7 @@ package dev.skald.core.object.schedule;
 import static java.util.Objects.requireNonNull;
 
 import dev.skald.core.context.TurnContext;
+import dev.skald.core.memory.Use;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
@@ -66,7 +67,7 @@ public final class ScheduleBook {
     this.context = context;
     putOffs = new PutOffs(context);
     timers = context.newQueue(Table.SCHEDULE_TIMER.key());
-    backlogs = new Backlogs(context.rows, this::objectOf);
+    backlogs = new Backlogs(context.rows, context.account(Use.BACKLOG_KEYS), this::objectOf);
     earliest = new EarliestSchedules(context, this, schedule -> true);
     earliestPutOff = new EarliestSchedules(context, this, Schedule::isPutOff);
   }
