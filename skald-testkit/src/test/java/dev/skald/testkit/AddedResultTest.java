@@ -20,6 +20,7 @@ import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnreadableException;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
@@ -239,6 +240,24 @@ class AddedResultTest {
     shop.advance(Duration.ofMinutes(30));
 
     assertThat(sale.status()).isEqualTo(SagaRun.Status.COMPLETED);
+  }
+
+  @Test
+  void butItShouldWaitIfItNowNeedsThatStepsResult() {
+    Sim shop = Sim.of(quoting(false));
+    SagaRun<?> sale = shop.start(quote(false), "q", "ann");
+    shop.advance(Duration.ofSeconds(2));
+    Supplier<Work<?>> refusing =
+        () -> {
+          throw new IllegalStateException("this build takes no such card");
+        };
+    shop.forceDeploy(build(false, false).saga(quote(true, refusing))).finish();
+    shop.advance(Duration.ofMinutes(30));
+
+    OpenBug.expect(
+        "a plan gets null for a result that was never stored",
+        () -> assertThat(sale.status()).isEqualTo(SagaRun.Status.RUNNING),
+        () -> assertThat(sale.status()).isEqualTo(SagaRun.Status.COMPENSATED));
   }
 
   @Test
