@@ -152,8 +152,9 @@ class BoxOfficeTest {
 
   @Test
   void aRollbackIsRefusedWhileASaleOfTheNewPlanIsAtTheBank() throws Refusal {
-    Sim sim = Sim.of(LoyaltyBoxOffice.app(PROVIDER));
+    Sim sim = Sim.of(app());
     FakeProvider provider = open(sim);
+    sim.upgrade(LoyaltyBoxOffice.app(PROVIDER));
     SagaRun<Void> sale =
         sim.start(LoyaltyBoxOffice.SALE, "s1", new Sale("hamlet", 1, "ada", "3ds"));
 
