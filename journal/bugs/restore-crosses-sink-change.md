@@ -1,0 +1,23 @@
+# After a restore, records from before a sink's change run under its new settings
+
+**Found by** an independent tester, on a real node with a real broker and worker.
+
+**Harm.** The lost records never return to their objects, and take effect on others. Nothing is said.
+
+**Promise.** `docs/kafka.md`: "No record from before the change is applied again, even if you rewind the sink", and "The lost records are applied again, in order."
+
+**Trigger.** A sink is changed by the manual's steps, and the cluster is restored from a backup that is older than the change. The operator sets the offset that the status calls safe.
+
+**Seen.** In 2 of 2 runs the wallet had "a" of "ab", and the account "bc" of "c". With a backup from after the change, both were right. 0.6.0 was not run. Its manual both forbade and required that rewind.
+
+**Cause,** read. The restore turns back the note of the settings, and the floors. The `skald.allow.change` that is still in the configuration matches again, so `SettingsChange.admit` grants the change anew, with a floor at the backup's place.
+The leave names neither the history nor the offsets that it was given for.
+
+**Siblings,** read.
+
+- If the sink was busy at the backup, the change is refused instead. The status then says to run the earlier settings, which can't be stopped at the change and so get the later records.
+- If `assume-lost` loses records from before a change and keeps the floor, no rewind is accepted, since `judge` starts from the floor. `skald.allow.loss` is the only way on, and gives those records up.
+
+**Test.** `checks/finds/restore-crosses-sink-change`.
+
+**Open.**
