@@ -41,7 +41,10 @@ This needs an upper bound on what was applied, where a loss needs a lower one.
 Our first plan judged each partition as it was assigned. Then one partition could run under the new settings while another refused them, after which neither settings would start.
 So the change is granted for the whole sink at once: every partition's settled mark must have reached its furthest record.
 
-Settled is not committed, since a worker can die between the two. So that place is stored as the partition's floor, and records below it are passed over. That also makes a rewind across a change harmless, which the manual used to forbid.
+Settled is not committed, since a worker can die between the two. So the settled mark is stored as the partition's floor, and records below it are passed over. That also makes a rewind across a change harmless, which the manual used to forbid.
+
+The floor was first the furthest record that a shard had noted. An independent tester found two kinds of record above that, which a rewind then applied: the old converter's last dead letters, and all that 0.6.0 had applied to a quiet partition.
+A floor also needs a time, and the task never sees a converter's dead letters. So a settled mark has the worker's time at which it was made. The time of the change was rejected, since it would pass over a topic that was made again while the sink stood.
 
 We first asked this of every change. `renamed-handler-repeats-records` still passed, but with a refusal that nobody could have mended: the deploy had removed the old handler.
 An object knows a record again under any handler, so a change of handlers alone needs only the leave.
@@ -50,5 +53,6 @@ An object knows a record again under any handler, so a change of handlers alone 
 
 - A sink whose topic was made again keeps the old topic's furthest offset, and can't be changed until it passes that. A new name mends it.
 - A floor tells a remade topic's records by their timestamps. It would pass over those that a producer dates before the change.
+- It would not pass over a last dead letter whose timestamp is later than the worker's clock was at its mark.
 - A worker that was frozen with a batch in hand can send it after the change is granted.
 - A start's key names no sink, so starts are marked by their saga's type. Two sinks that start one type from one partition hold each other's changes back.

@@ -73,7 +73,7 @@ final class Pipeline implements AutoCloseable {
     SinkNotes notes = new SinkNotes(transport, config.name);
     history = new HistoryWatch(transport, notes);
     admission = new Admission(config, notes, history);
-    marks = new SettledMarks(transport, history, config);
+    marks = new SettledMarks(transport, history, config, clock);
     Target target =
         config.startsSagas()
             ? new SagaTarget(new SagaStarter(transport, options), history, type)

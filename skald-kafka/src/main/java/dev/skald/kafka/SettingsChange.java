@@ -10,8 +10,8 @@ import java.util.concurrent.ExecutionException;
 /**
  * Keeps a record from being applied under two sets of settings, which could make two calls of it. A
  * change needs the operator's leave. Unless it is only of handlers, it is granted only if every
- * record below the furthest one applied is settled. That place becomes the partition's floor, and
- * records below it are passed over from then on.
+ * record below the furthest one applied is settled. The settled mark becomes the partition's floor,
+ * and records below it are passed over from then on.
  */
 record SettingsChange(SinkConfig config, SinkNotes notes, ShardLists shards) {
   private static final String NEVER = "never changed";
@@ -65,9 +65,11 @@ record SettingsChange(SinkConfig config, SinkNotes notes, ShardLists shards) {
                   + " stand still, stop it, and make the change again")
               .formatted(unfinished));
     }
-    shards.onFirstShard(floorsList()).forEach((name, old) -> applied.merge(name, old, Mark::max));
+    Map<String, Mark> floors = new HashMap<>(shards.onFirstShard(floorsList()));
+    settled.forEach((partition, mark) -> floors.merge(partition, mark, Mark::max));
+    applied.forEach((partition, mark) -> floors.merge(partition, mark, Mark::max)); // For its time.
     notes.change().write("changed");
-    shards.write(floorsList(), 0, applied).get();
+    shards.write(floorsList(), 0, floors).get();
   }
 
   /** How far the sink's records have been applied, under its last settings or earlier ones. */

@@ -3,6 +3,7 @@ package dev.skald.kafka;
 import dev.skald.client.Transport;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.SinkMarks.Mark;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,7 @@ final class SettledMarks {
   private final Transport transport;
   private final HistoryWatch history;
   private final String list;
+  private final InstantSource clock;
 
   /** The marks that some shard has yet to take. */
   private final Map<String, Mark> pending = new ConcurrentHashMap<>();
@@ -36,7 +38,8 @@ final class SettledMarks {
   /** Only the task's thread uses this. */
   private final Map<TopicPartition, Long> offered = new HashMap<>();
 
-  SettledMarks(Transport transport, HistoryWatch history, SinkConfig config) {
+  SettledMarks(Transport transport, HistoryWatch history, SinkConfig config, InstantSource clock) {
+    this.clock = clock;
     this.transport = transport;
     this.history = history;
     list = listOf(config);
@@ -46,10 +49,11 @@ final class SettledMarks {
     return "settled-" + config.nameHash();
   }
 
+  /** Connect keeps some records from the task, so the present stands for their timestamps. */
   void offer(TopicPartition partition, long offset) {
     Long last = offered.put(partition, offset);
     if (last == null || last != offset) {
-      pending.put(partition.toString(), new Mark(offset, 0));
+      pending.put(partition.toString(), new Mark(offset, clock.millis()));
     }
   }
 

@@ -523,7 +523,7 @@ class PipelineTest extends EmbeddedNode {
             pipeline.awaitRoom(Duration.ZERO)
                 && tape("marked2").length() == 1
                 && shards().lowest(list).equals(Map.of("topic-0", 1L)));
-    assertThat(shards().highest(list)).containsExactly(Map.entry("topic-0", new Mark(1, 0)));
+    assertThat(shards().highest(list)).containsExactly(Map.entry("topic-0", new Mark(1, now)));
   }
 
   @Test
@@ -597,6 +597,27 @@ class PipelineTest extends EmbeddedNode {
 
     assertThat(replay(records, allowed(settings("skald.handler=add")))).hasSize(1);
     assertThat(tape("ready")).isEqualTo(new Tape(1, 0));
+  }
+
+  /** A converter may have made dead letters of them, or an earlier release have applied them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aChangePassesOverSettledRecordsThatNoShardHasMarked(int seen) throws Exception {
+    String key = "unmarked" + seen;
+    clock.set(now + 10);
+    try (Pipeline old = pipeline()) {
+      appends(key, 0).subList(0, seen).forEach(old::add);
+      eventually("admission", () -> old.admits(PARTITION));
+      assertThat(safeOffset(old, 2, LONG)).isEqualTo(2);
+    }
+    replay(
+        List.of(
+            record(0, now, key, Tape.append(0)),
+            record(1, now + 5, key, Tape.append(7)),
+            record(2, now + 6, key, Tape.append(seen))),
+        allowed(settings("transforms=a")));
+
+    assertThat(tape(key)).isEqualTo(new Tape(seen + 1, 0));
   }
 
   @Test

@@ -15,7 +15,7 @@ public record SinkMarks(Map<String, Mark> marks) {
   /**
    * The place just after some records.
    *
-   * @param time the latest of their timestamps, or 0 where that is not kept
+   * @param time the latest of their timestamps, or for a settled mark, when it was made
    */
   public record Mark(long offset, long time) {
     public Mark max(Mark other) {
