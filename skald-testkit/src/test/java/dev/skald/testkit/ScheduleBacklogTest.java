@@ -140,7 +140,7 @@ class ScheduleBacklogTest {
     runTo(due + 1000);
     Budget keys =
         cluster.node(cluster.leaders().get(0).leader()).host().budgets().of(Use.BACKLOG_KEYS);
-    assertThat(keys.used()).isBetween(keys.limit() / 2, keys.limit() + tenants * 200);
+    assertThat(keys.used()).isBetween(keys.limit() / 2, keys.limit() + tenants * 200L);
     runTo(due + 60_000);
 
     for (int i = 0; i < tenants; i++) {
