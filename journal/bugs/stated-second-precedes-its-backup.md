@@ -1,0 +1,19 @@
+# A restore to the stated second goes back a whole backup
+
+**Found by** an independent tester. It is a regression under this trigger: 0.6.0 restored all 147 deposits, in one run.
+
+**Harm.** An operator who restores `--at` the metric's second gets a state that is up to `every` older. `restore` does say where it stops, and the later backup is whole.
+
+**Promise.** `docs/backup.md`: "`skald_archive_restorable_seconds` gives the latest second that every shard can be restored to".
+
+**Trigger.** A replica is down, and another's clock goes 0.5 s slow. Every second is then in doubt, and the restorable time moves only with backups.
+
+**Seen.** With a backup every 25 s, the restore held 6 of 151 and 1 of 130 earlier deposits, in 2 runs of 2. With right clocks it held all 216.
+
+**Cause,** read. `Restorable` gives the backup's cut in milliseconds, and the metric rounds that down. The second is then just before the backup, so `RestorePoint.at` takes the backup before, and stops where the doubt began.
+
+**Siblings,** read. The console's tile rounds the same way. With `keep = 1`, or while the first backup is the only restorable time, that second is refused. So it is after a broken chain, until the archive passes the new base.
+
+**Test.** `checks/finds/stated-second-precedes-its-backup`.
+
+**Open.**
