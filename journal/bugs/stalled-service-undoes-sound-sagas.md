@@ -3,7 +3,7 @@
 **Found by** an independent tester (a model), on one real node. [The ceiling for late calls](../one-ceiling.md) made it: 0.6.0 passes.
 
 **Harm.** Sales are undone though both services answered well within the limits that the plan gives them. The bank never hears of them, and the reason blames its step.
-The manual says that such calls are paced, but promises of `within` only that it bounds a try, and that a saga which a backlog would make late gets 429 at its start.
+The manual says that such calls are paced. It also says that a saga which a backlog would make late gets 429, and the design's costs name no undone sagas.
 
 **Trigger.** A step has `within(3 s)`, and the call before it, at another service, stalls for 8 s. The sagas' deadline is the default of 30 s.
 
@@ -13,6 +13,11 @@ With no stall none was undone, and on 0.6.0 with the stall none was undone or re
 **Cause** (read). `Launcher.launch` starts the step's time limit, and `Throttle.add` then holds the late call back. The 480 calls that were kept drain at the ceiling less the new calls, which takes longer than the limit.
 Nothing lets a held call pass whose limit is near, and the limit does not stop while Skald itself holds the call. Admission can't help, since these sagas began before the backlog showed.
 
-**Siblings** (read). A saga whose deadline the stall has nearly used up, and a read with `orDefault`, which would take its default from a sound service.
+**Siblings.** Two variants ran once each, and 0.6.0 undid and refused nothing in either.
+
+- With no `within` and a deadline of 10 s, 177 of 1,526 sales were undone.
+- With `within(1 s)` and a stall of only 2 s, 52 of 1,285 were undone.
+
+By reading, a read with `orDefault` would likewise take its default from a sound service.
 
 **Open.**
