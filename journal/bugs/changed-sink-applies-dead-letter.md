@@ -16,4 +16,8 @@
 
 **Test.** `checks/finds/changed-sink-applies-dead-letter`.
 
-**Open.**
+**Fix.** The floor is now the settled mark, which has the time at which it was made. [The marks' entry](../sink-marks.md) has the reasons, and what remains.
+
+**Cost.** None for a record. A rewind across a change also passes over records that the sink never read, as when it began at a topic's end.
+
+**Test of the fix.** `PipelineTest.aChangePassesOverSettledRecordsThatNoShardHasMarked`.

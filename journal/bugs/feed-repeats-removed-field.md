@@ -21,7 +21,9 @@ That was so in 2 runs of 2. With the property named `sum` it passed, and on 0.6.
 
 **A second bug in the same line.** The kept text is in stored form, which has control bytes as markers, such as before a small `Long` in an `Object` field. They went into the page, which was then no JSON. They are now taken out.
 
-**Cost.** The shown state is parsed once more, but only for an entry that has such fields. It was not timed.
+**A wrong guess.** The first fix took the shown names from `Json.tree`, which rejects duplicate keys. An independent tester stopped the feed with a map whose two keys are shown alike. Values are now only stepped over.
+
+**Cost.** The shown state is scanned once more, but only for an entry that has such fields. It was not timed.
 
 **Left.** A field that was removed for good is still in the feed under its stored name, even one that was hidden. A shard can't tell a removal from a rollback, after which the follower needs the field. `skald upgrade` now refuses a removal with no migration or `Unknown`, and either keeps the field out of the feed. So this takes `--force`, a stopped upgrade, or a removal under an earlier release.
 

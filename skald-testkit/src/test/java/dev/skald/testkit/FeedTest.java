@@ -15,6 +15,7 @@ import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -183,6 +184,32 @@ class FeedTest {
     assertThat(tills.poll())
         .map(change -> change.state().orElseThrow().note().toString())
         .containsExactly("5");
+  }
+
+  record Book(Map<String, String> initials) {}
+
+  record CountedBook(Map<String, String> initials, long total) {
+    @Exposed
+    record Fill() implements Event<CountedBook> {
+      @Override
+      public CountedBook apply(CountedBook book, Turn<CountedBook> turn) {
+        return new CountedBook(Map.of("\ud83d", "\"}", "\ud83e", "\"}"), 2);
+      }
+    }
+  }
+
+  @Test
+  void evenIfTwoOfItsKeysAreShownAlike() throws Refusal {
+    CountedBook empty = new CountedBook(Map.of(), 0);
+    Sim sim = Sim.of(App.named("books").object("book", empty).addToFeed("book"));
+    var books = sim.follow(CountedBook.class);
+    sim.send(new CountedBook.Fill(), "a");
+    sim.forceDeploy(App.named("books").object("book", new Book(Map.of())).addToFeed("book"))
+        .finish();
+
+    assertThat(books.poll())
+        .map(change -> change.state().orElseThrow().total())
+        .containsExactly(2L);
   }
 
   record Derived(long total) {

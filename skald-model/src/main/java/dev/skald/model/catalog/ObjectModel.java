@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** One object type: its handlers, and how its state is stored. */
 public final class ObjectModel {
@@ -145,12 +144,7 @@ public final class ObjectModel {
   /** Also shows the stored fields that this build lacks, unless it has another use for a name. */
   public byte[] show(Object state, UnknownFields unknown) {
     byte[] shown = show(state);
-    if (!unknown.anyKept()) {
-      return shown;
-    }
-    JsonNode own = Json.tree(shown);
-    return unknown.addKeptTo(
-        shown, name -> own.has(name) || DERIVED.get(stateType()).contains(name));
+    return unknown.anyKept() ? unknown.addKeptTo(shown, DERIVED.get(stateType())) : shown;
   }
 
   void indexBy(List<IndexModel> declared) {

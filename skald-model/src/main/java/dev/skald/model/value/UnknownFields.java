@@ -2,7 +2,9 @@ package dev.skald.model.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.Predicate;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one turn has read, from its state and its collections, that this build has no field for. */
@@ -28,27 +30,50 @@ public final class UnknownFields {
   }
 
   /**
-   * Gives the JSON object that shows the state, with the fields that were kept at its end.
-   *
-   * @param taken names that have a meaning in this build, which no stored value may stand for
+   * Gives the JSON object that shows the state, with the fields that were kept at its end. No
+   * stored value may stand for a name that it has, or for one of those that are {@code derived}.
    */
-  public byte[] addKeptTo(byte[] shown, Predicate<String> taken) {
+  public byte[] addKeptTo(byte[] shown, List<String> derived) {
     if (shown[0] != '{') {
       return shown;
     }
+    Map<String, String> added = members(("{" + kept + "}").getBytes(UTF_8));
+    added.keySet().removeAll(members(shown).keySet());
+    derived.forEach(added::remove);
     StringBuilder json = new StringBuilder(new String(shown, 0, shown.length - 1, UTF_8));
-    byte[] members = (kept + "}").getBytes(UTF_8);
-    ValueReader in = new ValueReader(members, 0, members.length, null);
+    for (String member : added.values()) {
+      json.append(json.length() > 1 ? "," : "");
+      member.chars().filter(c -> !Marker.is(c)).forEach(c -> json.append((char) c));
+    }
+    return json.append('}').toString().getBytes(UTF_8);
+  }
+
+  /** Each member's text, by its name. Values are not parsed, since a parser may reject them. */
+  private static Map<String, String> members(byte[] object) {
+    Map<String, String> members = new LinkedHashMap<>();
+    ValueReader in = new ValueReader(object, 1, object.length, null);
     for (boolean first = true; in.hasMember(first, '}'); first = false) {
       int from = in.position();
       String name = in.name();
-      RawCoder.ANY.read(in);
-      if (!taken.test(name)) {
-        json.append(json.length() > 1 ? "," : "");
-        in.textSince(from).chars().filter(c -> !Marker.is(c)).forEach(c -> json.append((char) c));
+      for (int depth = 0; depth > 0 || (in.peek() != ',' && in.peek() != '}'); ) {
+        switch (in.next()) {
+          case '{', '[' -> depth++;
+          case '}', ']' -> depth--;
+          case '"' -> skipString(in);
+          default -> {}
+        }
+      }
+      members.put(name, in.textSince(from));
+    }
+    return members;
+  }
+
+  private static void skipString(ValueReader in) {
+    for (int next = in.next(); next != '"'; next = in.next()) {
+      if (next == '\\') {
+        in.next();
       }
     }
-    return json.append('}').toString().getBytes(UTF_8);
   }
 
   /** Stops a turn whose write could erase something, or whose refusal may come of its absence. */
