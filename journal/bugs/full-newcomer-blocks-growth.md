@@ -22,4 +22,11 @@
 
 **Script.** `checks/finds/full-newcomer-blocks-growth`.
 
-**Open.**
+**Fix.** A leader's report now ends with its learners, and how long each has been idle. When an order is given up, an idle node clears the others, so only the newcomer that got nowhere is passed over. If none is idle, all are, as before.
+Until the cluster writes format 7, the directory orders one newcomer at a time, which a leader of 0.6.0 takes. The leader's own guard stays, since a shard may learn of the format after the directory.
+
+**Cost.** A few bytes a heartbeat during a move. Growth in mid-roll passes through four copies, as it did in 0.6.0.
+
+**Not chosen.** Trying each pair in turn needs no report, but costs 15 s or more a pair, and still blames sound nodes.
+
+**Tests.** `ZonesTest.aNewcomerThatCanTakeNoCopyIsPassedOverAlone` (a full disk, and a closed port) and `ZoneSafetyTest.aLeaderThatMayBeOfAnOlderReleaseIsGivenOneNewcomerAtATime`.

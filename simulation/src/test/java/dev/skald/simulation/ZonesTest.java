@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes in three zones, of which the first, where the directory is led, is lost. */
 class ZonesTest {
@@ -144,6 +146,30 @@ class ZonesTest {
           stage.append("tape", 2, 2);
           assertThat(stage.marks("tape")).isEqualTo(Stage.upTo(2));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewcomerThatCanTakeNoCopyIsPassedOverAlone(boolean fullDisk) {
+    for (int faulty : List.of(3, 4, 5)) {
+      Stage.play(
+          layout(6, 1),
+          stage -> {
+            stage.append("tape", 1, 400);
+            if (fullDisk) {
+              stage.cluster.node(faulty).disk().setFull(true);
+            } else {
+              stage.network.trap(frame -> frame.to() == faulty && !frame.kind().relayed());
+            }
+
+            stage.client.askOk(Request.cluster("replicas", "5", Bytes.EMPTY));
+            stage.time.runFor(30_000);
+
+            assertThat(stage.cluster.topology().shardOf(0).nodes())
+                .hasSize(5)
+                .doesNotContain(faulty);
+          });
+    }
   }
 
   @Test

@@ -37,6 +37,9 @@ final class Census {
   /** By shard, the followers that its leader finds idle. */
   private final Map<Integer, List<GroupReport.Idle>> idle = new HashMap<>();
 
+  /** By shard, the learners that its leader finds idle. */
+  private final Map<Integer, Set<Integer>> idleLearners = new HashMap<>();
+
   /** See {@link RebuildDelays}. */
   private final Map<Integer, Long> reprievedUntil = new HashMap<>();
 
@@ -65,26 +68,32 @@ final class Census {
     heartbeat.peers().forEach(peer -> aliveAt.put(peer, now));
     Stamp stamp = heartbeat.stamp();
     for (int i = 0; i < heartbeat.led().size(); i++) {
-      int shard = heartbeat.led().get(i).id();
-      reports.put(shard, new Report(sender, now));
-      idle.remove(shard);
+      ShardSpec shard = heartbeat.led().get(i);
+      reports.put(shard.id(), new Report(sender, now));
+      idle.remove(shard.id());
+      idleLearners.remove(shard.id());
       if (stamp != null && i < heartbeat.groups().size()) {
         take(shard, heartbeat.groups().get(i), stamp, now);
       }
     }
   }
 
-  private void take(int shard, GroupReport group, Stamp stamp, long now) {
+  private void take(ShardSpec shard, GroupReport group, Stamp stamp, long now) {
     if (stamp.clock() == clock) {
-      currentAt.merge(shard, Math.min(now, stamp.millis()) - group.age(), Math::max);
+      currentAt.merge(shard.id(), Math.min(now, stamp.millis()) - group.age(), Math::max);
     }
     if (group.age() >= SILENCE_MILLIS) {
       return; // A leader that has itself been away has heard nobody.
     }
     for (GroupReport.Idle follower : group.quietest()) {
-      missedSince.merge(follower.node(), now - follower.millis(), Math::min);
-      if (follower.millis() >= SILENCE_MILLIS) {
-        idle.computeIfAbsent(shard, none -> new ArrayList<>()).add(follower);
+      boolean isIdle = follower.millis() >= SILENCE_MILLIS;
+      if (shard.isOn(follower.node())) {
+        missedSince.merge(follower.node(), now - follower.millis(), Math::min);
+        if (isIdle) {
+          idle.computeIfAbsent(shard.id(), none -> new ArrayList<>()).add(follower);
+        }
+      } else if (isIdle) {
+        idleLearners.computeIfAbsent(shard.id(), none -> new HashSet<>()).add(follower.node());
       }
     }
   }
@@ -182,6 +191,11 @@ final class Census {
         .map(GroupReport.Idle::node)
         .filter(shard::isOn)
         .toList();
+  }
+
+  /** Likewise, the nodes that it is copying the shard to. Leaders name them from format 7. */
+  Set<Integer> idleLearners(ShardSpec shard) {
+    return idleLearners.getOrDefault(shard.id(), Set.of());
   }
 
   /** Of a shard that has reported. */

@@ -24,6 +24,7 @@ import java.util.Set;
  * @param givenUp the orders that have lately got nowhere, and are not repeated yet
  * @param passedOver the nodes that those were to give a copy, which get one only as a last resort
  * @param copies how many replicas each shard should have
+ * @param growsInOneStep whether every leader takes an order with two newcomers, as from format 7
  * @param home the least {@link NodeSpec#remoteness} of the nodes that could lead
  */
 record ClusterState(
@@ -37,6 +38,7 @@ record ClusterState(
     Set<Order> givenUp,
     Set<Integer> passedOver,
     int copies,
+    boolean growsInOneStep,
     int home) {
 
   ClusterState(
@@ -49,7 +51,8 @@ record ClusterState(
       Map<Integer, Set<Integer>> cutOff,
       Set<Order> givenUp,
       Set<Integer> passedOver,
-      int copies) {
+      int copies,
+      boolean growsInOneStep) {
     this(
         topology,
         nodes,
@@ -61,6 +64,7 @@ record ClusterState(
         givenUp,
         passedOver,
         copies,
+        growsInOneStep,
         nodes.stream()
             .filter(
                 node -> node.takesReplicas() && !node.leadsNothing() && !dead.contains(node.id()))
@@ -85,7 +89,18 @@ record ClusterState(
   /** The same, but for where the shards are and what they weigh. */
   ClusterState with(Topology other, Weights weighed) {
     return new ClusterState(
-        other, nodes, live, dead, led, weighed, cutOff, givenUp, passedOver, copies, home);
+        other,
+        nodes,
+        live,
+        dead,
+        led,
+        weighed,
+        cutOff,
+        givenUp,
+        passedOver,
+        copies,
+        growsInOneStep,
+        home);
   }
 
   /** Whether {@code node} may be given replicas. */

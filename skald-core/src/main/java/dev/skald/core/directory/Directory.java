@@ -13,6 +13,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.model.json.Json;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.BitSet;
 import java.util.Collections;
@@ -336,10 +337,17 @@ public final class Directory {
         StuckOrders.PATIENCE_MILLIS / 1000);
     orders.remove(order.shard());
     ShardSpec shard = context.env.topology().shardOf(order.shard());
-    // A move needs every member that stays, so an idle one is no fault of the newcomers.
-    boolean heldUp = census.idleMembers(shard).stream().anyMatch(order.nodes()::contains);
-    stuckOrders.giveUp(
-        order, order.nodes().stream().filter(node -> !heldUp && !shard.isOn(node)).toList(), now);
+    stuckOrders.giveUp(order, newcomersAtFault(order, shard), now);
+  }
+
+  /** A move needs all its nodes, so one that is idle clears the others. */
+  private List<Integer> newcomersAtFault(Order order, ShardSpec shard) {
+    List<Integer> newcomers = Draft.without(order.nodes(), shard.nodes());
+    if (census.idleMembers(shard).stream().anyMatch(order.nodes()::contains)) {
+      return List.of();
+    }
+    List<Integer> idle = newcomers.stream().filter(census.idleLearners(shard)::contains).toList();
+    return idle.isEmpty() ? newcomers : idle;
   }
 
   /**
@@ -391,7 +399,8 @@ public final class Directory {
         census.cutOff(),
         stuckOrders.givenUp(),
         stuckOrders.passedOver(),
-        redundancy.copies());
+        redundancy.copies(),
+        context.rows.writes(Format.V7));
   }
 
   private void plan(ClusterState state) {

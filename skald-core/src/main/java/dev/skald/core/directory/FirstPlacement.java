@@ -75,6 +75,7 @@ public final class FirstPlacement {
         Map.of(),
         Set.of(),
         Set.of(),
-        topology.copies());
+        topology.copies(),
+        true);
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * A leader's {@link LeaderContact}, as a {@link Heartbeat} carries it.
  *
  * @param age how long before the heartbeat it certainly still led, in milliseconds
- * @param quietest the followers that have been idle the longest, in order
+ * @param quietest the followers that have been idle the longest, in order, and then the learners
  */
 record GroupReport(long age, boolean copying, boolean strained, List<Idle> quietest) {
   /** A follower that has been silent, or has got no closer, for so many milliseconds. */

@@ -143,8 +143,8 @@ final class Rebalancer {
 
   /**
    * Replicas are replaced one at a time, and stay apart on the way. Missing ones go first, and all
-   * at once, since a new group needs all its members. Three become five in one step, since four in
-   * three zones would stop with one of them.
+   * at once, since a new group needs all its members. Three become five in one step where they can,
+   * since four in three zones would stop with one of them.
    */
   private static Order towards(Goal goal, ClusterState state) {
     ShardSpec shard = state.topology().shardOf(goal.shard().id());
@@ -160,7 +160,7 @@ final class Rebalancer {
     if (missing == 0 && nodes.size() < goal.nodes().size()) {
       for (int one : newcomers) {
         List<Integer> grown = Draft.adding(nodes, one);
-        if (grown.size() == goal.nodes().size()) {
+        if (grown.size() == goal.nodes().size() || !state.growsInOneStep()) {
           steps.add(grown);
         } else {
           Draft.without(newcomers, grown).forEach(other -> steps.add(Draft.adding(grown, other)));

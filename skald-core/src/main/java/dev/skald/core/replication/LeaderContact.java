@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param confirmedAt a moment at which no other leader had been elected
  * @param copying whether a member or a learner that is behind has just been getting closer
- * @param quietest as many followers as the group can do without, the longest idle first
+ * @param quietest as many followers as the group can do without, the longest idle first, and then
+ *     every learner
  */
 public record LeaderContact(long confirmedAt, boolean copying, List<Idle> quietest) {
   /**

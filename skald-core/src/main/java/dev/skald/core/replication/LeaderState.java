@@ -134,11 +134,13 @@ final class LeaderState implements Role {
   }
 
   LeaderContact contact() {
-    List<LeaderContact.Idle> quietest =
+    Stream<FollowerProgress> members =
         followers.stream()
+            .sorted(Comparator.comparingLong(FollowerProgress::idleSince))
+            .limit(context.spec.spareMembers());
+    List<LeaderContact.Idle> quietest =
+        Stream.concat(members, learners.stream())
             .map(follower -> new LeaderContact.Idle(follower.peer, follower.idleSince()))
-            .sorted(Comparator.comparingLong(LeaderContact.Idle::since))
-            .limit(context.spec.spareMembers())
             .toList();
     long confirmedAt = ofQuorum(follower -> follower.contact.confirmedAt());
     return new LeaderContact(confirmedAt, all().anyMatch(FollowerProgress::copying), quietest);

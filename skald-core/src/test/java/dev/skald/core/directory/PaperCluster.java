@@ -43,6 +43,7 @@ final class PaperCluster {
   int replicas;
   int copies;
   int orders;
+  boolean growsInOneStep = true;
 
   /** The most that a node can lead and still keep up, as a multiple of the mean. */
   double capacity = Loads.OVERLOAD;
@@ -121,7 +122,8 @@ final class PaperCluster {
       orders++;
       int newcomers = Draft.without(order.nodes(), shard.nodes()).size();
       assertThat(newcomers)
-          .isLessThanOrEqualTo(Math.max(1, order.nodes().size() - shard.nodes().size()));
+          .isLessThanOrEqualTo(
+              growsInOneStep ? Math.max(1, order.nodes().size() - shard.nodes().size()) : 1);
       copies += newcomers;
       changed.addAll(
           order.splits()
@@ -236,6 +238,7 @@ final class PaperCluster {
         Map.of(),
         Set.of(),
         Set.of(),
-        replicas);
+        replicas,
+        growsInOneStep);
   }
 }

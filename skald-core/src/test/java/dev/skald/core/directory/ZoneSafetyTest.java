@@ -54,6 +54,17 @@ class ZoneSafetyTest {
   }
 
   @Test
+  void aLeaderThatMayBeOfAnOlderReleaseIsGivenOneNewcomerAtATime() {
+    PaperCluster cluster = new PaperCluster(6, Site::inThreeZones);
+    cluster.growsInOneStep = false;
+    cluster.replicas = 5;
+
+    cluster.settle();
+
+    assertSafeIfPossible(cluster);
+  }
+
+  @Test
   void threeRacksDoNotDrawAMajorityIntoTheirRegion() {
     PaperCluster cluster =
         new PaperCluster(
