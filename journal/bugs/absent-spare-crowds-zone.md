@@ -19,4 +19,9 @@
 
 **Script.** `checks/finds/absent-spare-crowds-zone`.
 
-**Open.**
+**Fix.** One rule, `ClusterState.exposes`: a move may not raise a shard's excess above the least that the members allow, and a silent node is a member until it is dead. Growth and the replacement of a working copy obey it, and so wait. A missing copy is still rebuilt wherever it can be.
+Growth ranks zones before a node's record. A shard that shrinks keeps a draining member whose zone it needs, and then replaces it. A drain that waits says why in `skald nodes`.
+
+**Cost.** Growth or a drain may wait up to `rebuildAfter` for a silent node. If the zone's only spare can take no copy, they wait until it is mended or drained too.
+
+**Tests.** `ZoneSafetyTest.itHoldsWhileNodesAreSilentOrPassedOver` (a property, with up to three changes at once), `growthWaitsForASpareWhoseZoneItNeeds` and `aDrainWaitsForSuchASpareUntilItIsDead`.

@@ -269,6 +269,22 @@ record ClusterState(
     return clashes / EXCESS_IN_ZONE;
   }
 
+  /** The excess in {@link Zones} of replicas on these nodes. */
+  int excess(List<Integer> holders) {
+    return excessIn(clashes(holders));
+  }
+
+  /** The least excess of any layout on the {@link #members}, who may be silent just now. */
+  int leastExcess() {
+    return Zones.of(members().stream().map(NodeSpec::zone).toList(), copies).leastExcess();
+  }
+
+  /** Whether a move adds to a shard's excess, beyond the {@link #leastExcess}. */
+  boolean exposes(List<Integer> from, List<Integer> to, int leastExcess) {
+    int excess = excess(to);
+    return excess > leastExcess && excess > excess(from);
+  }
+
   /** Whether one machine, rack or zone has more of the shard's replicas than it can do without. */
   boolean crowded(ShardSpec shard) {
     return clashes(shard.nodes()) >= EXCESS_IN_RACK;

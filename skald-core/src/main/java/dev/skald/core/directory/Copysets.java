@@ -119,7 +119,7 @@ final class Copysets {
       copyset.add(bestToJoin(copyset));
     }
     int leastExcess = memberZones.leastExcess();
-    if (excess(copyset) > leastExcess) {
+    if (state.excess(copyset) > leastExcess) {
       if (thrifty || all.size() == memberZones.copysets(leastExcess)) {
         return false;
       }
@@ -164,15 +164,12 @@ final class Copysets {
   private boolean mayKeep(List<Integer> nodes) {
     return nodes.size() == size
         && spares.containsAll(nodes)
-        && excess(nodes) == memberZones.leastExcess()
+        && state.excess(nodes) == memberZones.leastExcess()
         && failureDomains.confining(nodes) == null
         && dominant.stream().allMatch(domain -> failureDomains.outside(domain, nodes) <= 1)
         && (!thrifty
-            || spareZones.copysetsWithout(specsOf(nodes), excess(nodes)) >= copysetsAfterNext());
-  }
-
-  private int excess(List<Integer> nodes) {
-    return ClusterState.excessIn(state.clashes(nodes));
+            || spareZones.copysetsWithout(specsOf(nodes), state.excess(nodes))
+                >= copysetsAfterNext());
   }
 
   /** How many the spares could form besides the next one. */

@@ -134,9 +134,7 @@ public record Overview(
             && state.live().stream().noneMatch(n -> state.nodes().get(n).state() == State.JOINING)
             && state.nodes().stream()
                 .allMatch(n -> !EMPTYING.contains(n.state()) || held.get(n.id()).isEmpty());
-    int leastExcess =
-        Zones.of(state.members().stream().map(NodeSpec::zone).toList(), state.copies())
-            .leastExcess();
+    int leastExcess = state.leastExcess();
     int exposed =
         (int)
             shards.stream()
@@ -145,7 +143,7 @@ public record Overview(
                         shard.nodes().size() < state.copies()
                             || !alive.containsAll(shard.nodes())
                             || !idle.apply(shard).isEmpty()
-                            || ClusterState.excessIn(state.clashes(shard.nodes())) > leastExcess)
+                            || state.excess(shard.nodes()) > leastExcess)
                 .count();
     return new Overview(
         done && exposed == 0,
@@ -221,6 +219,7 @@ public record Overview(
       Set<Integer> alive,
       List<ShardSpec> held,
       Function<ShardSpec, List<Integer>> idle) {
+    int leastExcess = state.leastExcess();
     for (ShardSpec shard : held) {
       if (!state.led().contains(shard.id())) {
         return "Shard %s has no leader.".formatted(shard.id());
@@ -242,6 +241,18 @@ public record Overview(
       }
       if (state.givenUp().stream().anyMatch(order -> order.shard() == shard.id())) {
         return "A copy of shard %s got nowhere, and will be tried again.".formatted(shard.id());
+      }
+      if (!state.missing(shard, node.id())
+          && state.live().stream()
+              .filter(n -> state.takes(n) && !shard.isOn(n))
+              .allMatch(
+                  n ->
+                      state.exposes(
+                          shard.nodes(),
+                          Draft.replacing(shard.nodes(), node.id(), n),
+                          leastExcess))) {
+        return "Shard %s waits for a silent node, since any other would crowd a zone."
+            .formatted(shard.id());
       }
     }
     if (node.router()) {

@@ -59,6 +59,7 @@ final class Plan {
   private final boolean rebuildsHeld;
   private final List<Integer> members;
   private final int leaders;
+  private final int leastExcess;
   private final Copysets copysets;
   private final Draft draft;
   private final GuestReplicas guests;
@@ -95,6 +96,7 @@ final class Plan {
     rebuildsHeld = state.massLoss();
     members = state.members().stream().map(NodeSpec::id).toList();
     leaders = (int) members.stream().filter(state::meantToLead).count();
+    leastExcess = state.leastExcess();
     copysets = new Copysets(state, earlier.copysets());
     // A node is meant to have a loop for each shard that it leads.
     draft = new Draft(state, Math.max(1, shardsPerNode));
@@ -227,7 +229,8 @@ final class Plan {
   }
 
   /**
-   * Drops the replicas that are too many: those that are unwanted, or else leave the best place.
+   * Drops the replicas that are too many: those that are missing, or else leave the best place. One
+   * that is being drained stays to be replaced, if the shard needs its zone.
    */
   private void shrink(Shard shard) {
     while (shard.nodes.size() > state.copies()) {
@@ -235,12 +238,14 @@ final class Plan {
       for (int leaver : shard.nodes) {
         List<Integer> next = Draft.without(shard.nodes, List.of(leaver));
         int live = state.live().contains(leaver) ? 1 : 0;
+        int working = state.missing(shard.spec, leaver) && unwanted(shard.spec, leaver) ? 0 : 1;
         int wanted = unwanted(shard.spec, leaver) ? 0 : 1;
         // A spare may stay beside any copyset, and is counted as if it were of the largest.
         int fellows =
             copysets.of(leaver).isEmpty() ? state.copies() : copysets.fellows(leaver, shard.nodes);
         int astride = copysets.straddle(shard.nodes) ? fellows : 0;
-        choice.offer(shard, next, live, wanted, state.clashes(next), astride);
+        choice.offer(
+            shard, next, live, working, state.excess(next), wanted, state.clashes(next), astride);
       }
       choice.make();
     }
@@ -273,23 +278,28 @@ final class Plan {
 
   /**
    * Adds the replicas that are lacking, if there are nodes to take them all. Three never become
-   * just four, which bear no more deaths, and may not bear the loss of a zone.
+   * just four, which bear no more deaths, and may not bear the loss of a zone. Growth is not
+   * urgent, so it waits for a node whose zone it needs.
    */
   private void grow(Shard shard) {
     if (shard.nodes.size() >= state.copies()
         || shard.nodes.size() + takersOf(shard).size() < state.copies()) {
       return;
     }
-    for (int size = shard.nodes.size(); size < state.copies(); size++) {
+    List<Integer> before = shard.nodes;
+    for (int size = before.size(); size < state.copies(); size++) {
       Choice choice = new Choice();
       for (int node : takersOf(shard)) {
         List<Integer> next = Draft.adding(shard.nodes, node);
         int unproven = state.proven(node) ? 0 : 1;
         int fellows = copysets.fellows(node, shard.nodes);
         int clashes = state.clashesWith(node, shard.nodes, state.copies() / 2);
-        choice.offer(shard, next, unproven, clashes, -fellows);
+        choice.offer(shard, next, ClusterState.excessIn(clashes), unproven, clashes, -fellows);
       }
       choice.make();
+    }
+    if (state.exposes(before, shard.nodes, leastExcess)) {
+      draft.place(shard, before);
     }
   }
 
@@ -299,11 +309,14 @@ final class Plan {
         .toList();
   }
 
-  /** A copy anywhere is better than none, so nothing here is more than a preference. */
+  /** A copy anywhere is better than none, but a working one is given up only for one as safe. */
   private void replace(Shard shard, int leaver) {
     Choice choice = new Choice();
     for (int node : takersOf(shard)) {
       List<Integer> next = Draft.replacing(shard.nodes, leaver, node);
+      if (!state.missing(shard.spec, leaver) && state.exposes(shard.nodes, next, leastExcess)) {
+        continue;
+      }
       int unproven = state.proven(node) ? 0 : 1;
       int full = draft.hasRoom(node, shard) ? 0 : 1;
       int astride = copysets.straddle(next) ? 1 : 0;

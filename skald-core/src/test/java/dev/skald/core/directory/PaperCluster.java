@@ -37,6 +37,7 @@ final class PaperCluster {
   final List<NodeSpec> nodes = new ArrayList<>();
   final Set<Integer> silent = new HashSet<>();
   final Set<Integer> dead = new HashSet<>();
+  final Set<Integer> passedOver = new HashSet<>();
   final Set<Integer> saturated = new HashSet<>();
   Topology topology;
   Rebalancer rebalancer;
@@ -71,7 +72,7 @@ final class PaperCluster {
     this.sites = sites;
     rebalancer = new Rebalancer(shardsANode, PendingMoves.NONE, () -> 0, speeds::busy);
     growTo(size);
-    topology = FirstPlacement.of(List.copyOf(nodes), shardsANode * size, replicas);
+    topology = FirstPlacement.of(List.copyOf(nodes), Math.max(1, shardsANode * size), replicas);
   }
 
   void growTo(int size) {
@@ -237,7 +238,7 @@ final class PaperCluster {
         loads.planned(),
         Map.of(),
         Set.of(),
-        Set.of(),
+        Set.copyOf(passedOver),
         replicas,
         growsInOneStep);
   }

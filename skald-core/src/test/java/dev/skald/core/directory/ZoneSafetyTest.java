@@ -24,7 +24,7 @@ class ZoneSafetyTest {
     Cases.check(
         30,
         any -> {
-          PaperCluster cluster = anyCluster(any);
+          PaperCluster cluster = anyCluster(any, any.between(5, 24), 3);
           assertSafeIfPossible(cluster);
           for (int event = 0; event < 8; event++) {
             disturb(cluster, any);
@@ -39,11 +39,73 @@ class ZoneSafetyTest {
   }
 
   @Test
+  void itHoldsWhileNodesAreSilentOrPassedOver() {
+    Cases.check(
+        60,
+        any -> {
+          PaperCluster cluster = anyCluster(any, any.between(5, 10), any.between(0, 2));
+          for (int event = 0; event < 8; event++) {
+            int known = cluster.nodes.size();
+            for (int changes = any.between(1, 3); changes > 0; changes--) {
+              disturb(cluster, any);
+            }
+            cluster.dead.clear();
+            List<Integer> members = members(cluster);
+            cluster.silent.add(members.get(any.below(members.size())));
+            cluster.passedOver.add(any.below(known));
+            settleWithoutExposingAShard(cluster);
+
+            cluster.silent.clear();
+            cluster.passedOver.clear();
+            settleWithoutExposingAShard(cluster);
+
+            assertSafeIfPossible(cluster);
+          }
+        });
+  }
+
+  @Test
+  void growthWaitsForASpareWhoseZoneItNeeds() {
+    PaperCluster cluster = oneShardIn("abcaba");
+    cluster.silent.add(4);
+    cluster.replicas = 5;
+    assertThat(cluster.settle()).isZero();
+
+    cluster.silent.clear();
+    cluster.settle();
+
+    assertSafeIfPossible(cluster);
+  }
+
+  @Test
+  void aDrainWaitsForSuchASpareUntilItIsDead() {
+    PaperCluster cluster = oneShardIn("abcabc");
+    cluster.silent.add(4);
+    cluster.set(1, State.DRAINING);
+    cluster.settle();
+    assertThat(cluster.topology.shardOf(0).nodes()).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(cluster.overview().nodes().get(1).waitsFor()).contains("silent node");
+
+    cluster.dead.add(4);
+    cluster.settle();
+
+    assertThat(cluster.topology.shardsOn(1)).isEmpty();
+  }
+
+  /** The shard is on the first three nodes. */
+  private static PaperCluster oneShardIn(String zones) {
+    PaperCluster cluster =
+        new PaperCluster(zones.length(), 0, n -> new Site(zones.substring(n, n + 1), "", "m" + n));
+    cluster.topology = Topology.even(3, 1, 3);
+    return cluster;
+  }
+
+  @Test
   void aClusterThatWasPlacedWithNoRegardToZonesMendsItself() {
     Cases.check(
         30,
         any -> {
-          PaperCluster cluster = anyCluster(any);
+          PaperCluster cluster = anyCluster(any, any.between(5, 24), 3);
           int size = cluster.nodes.size();
           cluster.topology = Topology.even(size, 3 * size, cluster.replicas);
 
@@ -123,13 +185,13 @@ class ZoneSafetyTest {
   }
 
   /** Zones differ in size, and in their numbers of racks. Half of the clusters share a machine. */
-  private static PaperCluster anyCluster(Cases any) {
+  private static PaperCluster anyCluster(Cases any, int size, int shardsANode) {
     int zones = any.between(2, 5);
     int[] racks = IntStream.range(0, zones).map(zone -> any.between(1, 4)).toArray();
     boolean oneMachine = any.below(2) == 0;
     return new PaperCluster(
-        any.between(5, 24),
-        3,
+        size,
+        shardsANode,
         3 + 2 * any.below(2),
         node -> {
           int zone = Math.min(any.below(zones), any.below(zones + 2));
