@@ -130,6 +130,11 @@ final class Draft {
     return holding[node] / fair[node];
   }
 
+  /** A limit on replicas that holds for a usual node, raised if this one's zone is small. */
+  double scaled(int replicas, int node) {
+    return replicas * Math.max(1, fair[node]);
+  }
+
   /** Whether the shard can go there without draining a node or piling data on one. */
   boolean fits(Shard shard, List<Integer> nodes) {
     ShardSpec spec = shard.spec;

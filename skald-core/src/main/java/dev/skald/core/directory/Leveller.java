@@ -267,6 +267,6 @@ final class Leveller {
   }
 
   private boolean hasRoom(int node) {
-    return state.proven(node) && draft.on(node).size() < mostReplicas;
+    return state.proven(node) && draft.on(node).size() < draft.scaled(mostReplicas, node);
   }
 }

@@ -477,7 +477,10 @@ final class Plan {
   private boolean maySplit(Shard shard) {
     return shard.movable
         && shard.nodes.stream()
-            .allMatch(n -> draft.on(n).size() + splitsOn[n] < mostReplicas(shardsPerNode));
+            .allMatch(
+                n ->
+                    draft.on(n).size() + splitsOn[n]
+                        < draft.scaled(mostReplicas(shardsPerNode), n));
   }
 
   private int mostReplicas(int shardsANode) {

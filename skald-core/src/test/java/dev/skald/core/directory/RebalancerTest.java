@@ -170,8 +170,20 @@ class RebalancerTest {
     cluster.settle();
 
     assertThat(cluster.overview().crowdedShards()).isZero();
-    assertThat(cluster.overview().nodes().subList(0, 30)).allMatch(n -> n.share() < 1.5 / 15);
-    assertThat(cluster.busiest(ShardSpec::share)).isLessThan(1.4);
+    assertThat(cluster.overview().nodes().subList(0, 30)).allMatch(n -> n.share() < 1.15 / 15);
+    assertThat(cluster.busiest(ShardSpec::share)).isLessThan(1.15);
+  }
+
+  @Test
+  void aClusterWithSuchAZoneSplitsItsShardsAsItGrows() {
+    PaperCluster cluster =
+        new PaperCluster(5, id -> new Site(id == 0 ? "small" : "z" + id % 2, "", "m" + id));
+    cluster.growTo(31);
+
+    cluster.settle();
+
+    assertThat(cluster.topology.shards()).hasSize(93);
+    assertThat(cluster.busiest(ShardSpec::share)).isLessThan(1.15);
   }
 
   @ParameterizedTest
