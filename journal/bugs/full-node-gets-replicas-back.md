@@ -17,4 +17,11 @@ With room on the disk, nothing moved. 0.6.0 was not run: it has no rule that rep
 
 **Script.** `checks/finds/full-node-gets-replicas-back`.
 
-**Open.**
+**Fix.** A node that loses a replica while it runs is passed over (`Probations`): it gets a copy only if no other node will do. That ends when it restarts, or after 8 minutes, and four times as long after each relapse, up to 8.5 hours. The term is a row of the directory from format 7, since the directory's own shard often moves in the same repair.
+A node that was silent within `rebuildAfter` is exempt, since it was idle only because it was away.
+
+**Cost.** A mended node that is not restarted stays empty for the rest of its term. One that is never mended is still tried at each term's end.
+
+**Not chosen.** Reporting free room would not help alone: the rebuild itself frees the disk, and a copy that fits says nothing of its growth.
+
+**Test.** `ZonesTest.aNodeWhoseDiskFilledGetsNothingBackUntilItRestartsOrHasWaited`, which also changes the directory's leader.

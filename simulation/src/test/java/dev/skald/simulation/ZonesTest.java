@@ -172,6 +172,36 @@ class ZonesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeWhoseDiskFilledGetsNothingBackUntilItRestartsOrHasWaited(boolean restarts) {
+    Stage.play(
+        layout(6, 6),
+        stage -> {
+          Node full = stage.cluster.node(0);
+          full.disk().setFull(true);
+          for (int shard = 0; shard < 6; shard++) {
+            stage.append(stage.keyOn(shard, "tape"), 1, 2);
+          }
+          stage.await(() -> stage.cluster.topology().shardsOn(0).isEmpty());
+          full.disk().setFull(false);
+          Node directory = stage.leader(0);
+          directory.crash();
+          stage.await(() -> stage.cluster.leaders().size() == 6);
+          directory.start();
+
+          stage.time.runFor(100_000);
+          assertThat(stage.cluster.topology().shardsOn(0)).isEmpty();
+
+          if (restarts) {
+            full.crash();
+            full.start();
+          }
+          stage.time.runFor(restarts ? 20_000 : 400_000);
+          assertThat(stage.cluster.topology().shardsOn(0)).hasSize(3);
+        });
+  }
+
   @Test
   void aRebuildIsRefusedUnlessThreeNodesAreLeft() {
     Stage.play(

@@ -77,7 +77,7 @@ public class NodesCommand extends ClusterCommand {
     for (JsonNode node : answer.path("nodes")) {
       if (node.path("passedOver").asBoolean()) {
         screen.line(
-            "A copy to %s got nowhere, and was given up. Check its disk, and that its peers reach %s."
+            "A copy on %s got nowhere, and was given up. Check its disk, and that its peers reach %s."
                 .formatted(node.path("name").asString(), node.path("peer").asString()));
       }
     }

@@ -22,7 +22,8 @@ import java.util.Set;
  * @param cutOff by shard, the members that its leader has found idle for so long that they are
  *     replaced
  * @param givenUp the orders that have lately got nowhere, and are not repeated yet
- * @param passedOver the nodes that those were to give a copy, which get one only as a last resort
+ * @param passedOver the nodes that those were to give a copy, and those in {@link Probations},
+ *     which get one only as a last resort
  * @param copies how many replicas each shard should have
  * @param growsInOneStep whether every leader takes an order with two newcomers, as from format 7
  * @param home the least {@link NodeSpec#remoteness} of the nodes that could lead
@@ -108,7 +109,7 @@ record ClusterState(
     return live.contains(node) && nodes.get(node).takesReplicas();
   }
 
-  /** Whether it may, and has lately neither failed to take one nor been too slow. */
+  /** Whether it may, and has lately neither failed to take or keep one nor been too slow. */
   boolean proven(int node) {
     return takes(node) && !passedOver.contains(node) && !nodes.get(node).relief().underWay();
   }

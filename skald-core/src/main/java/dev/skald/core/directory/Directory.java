@@ -68,6 +68,7 @@ public final class Directory {
   private final Census census;
   private final Silences silences;
   private final RebuildDelays rebuildDelays;
+  private final Probations probations;
   private final Redundancy redundancy;
   private final StuckOrders stuckOrders = new StuckOrders();
   private final Map<Integer, Long> neededAt = new HashMap<>();
@@ -88,6 +89,7 @@ public final class Directory {
         new Census(context.loop, context.env.run(), context.env.growth().rebuildAfter().toMillis());
     silences = new Silences(context, census);
     rebuildDelays = new RebuildDelays(context, census);
+    probations = new Probations(context, census);
     redundancy = new Redundancy(context, metadata, census);
     calledAt = plannedAt = context.loop.millis();
     loads = new Loads(Weights.storedIn(context.rows), plannedAt);
@@ -110,6 +112,9 @@ public final class Directory {
     Heartbeat heartbeat = Heartbeat.read(frame);
     long now = context.loop.millis();
     census.take(sender, heartbeat);
+    if (heartbeat.run() != 0) {
+      probations.restarted(sender);
+    }
     context.env.vitals().receive(sender, heartbeat.vitals(), now);
     builds.noteRetention(sender, heartbeat.retentionMillis());
     NodeSpec node = metadata.node(sender);
@@ -374,6 +379,7 @@ public final class Directory {
   }
 
   private ClusterState state() {
+    probations.review(metadata.nodes());
     ClusterState state = survey();
     return rebuildDelays.review(state) ? survey() : state;
   }
@@ -388,6 +394,8 @@ public final class Directory {
         live.add(node.id());
       }
     }
+    Set<Integer> passedOver = probations.current();
+    passedOver.addAll(stuckOrders.passedOver());
     Topology topology = context.env.topology();
     return new ClusterState(
         topology,
@@ -398,7 +406,7 @@ public final class Directory {
         loads.planned(),
         census.cutOff(),
         stuckOrders.givenUp(),
-        stuckOrders.passedOver(),
+        passedOver,
         redundancy.copies(),
         context.rows.writes(Format.V7));
   }

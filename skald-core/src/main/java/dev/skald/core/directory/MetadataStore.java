@@ -33,6 +33,7 @@ final class MetadataStore {
   static final int SINK = 5;
   static final int COPIES = 8;
   static final int REPRIEVE = 12;
+  static final int PROBATION = 13;
 
   private record Line(long version, MapUpdate update) implements Row {
     static Line read(Input in) {

@@ -54,7 +54,7 @@ public record Overview(
    *
    * @param router false if the answer of a node of 0.5.0 leaves it out
    * @param leads how many shards it has just reported that it leads
-   * @param passedOver whether a copy to it has lately got nowhere
+   * @param passedOver whether it has lately failed to take a copy, or to keep one
    * @param share the fraction of all hashes of which it holds a copy
    * @param load the work that it is meant to lead, as a multiple of the mean, or 0 if it is silent
    * @param waitsFor why it can't be emptied or removed just now, as a sentence, or ""
