@@ -16,4 +16,4 @@
 
 **Test.** `checks/finds/odd-state-blocks-feed-in-rollback`.
 
-**Open.**
+**Fix.** The shown state's values are stepped over, and not parsed. `FeedTest.evenIfTwoOfItsKeysAreShownAlike` tests it.
