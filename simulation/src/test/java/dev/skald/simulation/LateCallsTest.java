@@ -56,6 +56,18 @@ class LateCallsTest {
     assertAllWereServed(market, began);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 3, 60, 8000", "3, 6, 300, 8000", "3, 6, 300, 2000", "3, 3, 100, 900"})
+  void noCallIsHeldPastItsStepsOwnLimit(int nodes, int shards, int rate, int stallMillis) {
+    Market market = warm(nodes, shards, rate);
+    market.type = "hasty";
+    market.run(2);
+    stall(market, stallMillis);
+    market.run(25);
+
+    assertThat(market.missedDeadlines()).as("%s", market).isZero();
+  }
+
   /**
    * The rush after the takeover is in the rate at which the calls arose, and raises the ceiling.
    */

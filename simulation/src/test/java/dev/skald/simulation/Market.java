@@ -263,6 +263,16 @@ final class Market {
                   (sale, done) -> new Shelf.Take().to(shelfOf(done.id())));
               return plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card));
             });
+    Saga<Sale, Integer> hasty =
+        Saga.of(
+            "hasty",
+            Sale.class,
+            plan -> {
+              plan.deadline(deadline);
+              plan.read("check", (sale, done) -> new Screen.Check());
+              return plan.step("charge", (sale, done) -> new Gateway.Charge(done.id(), sale.card))
+                  .within(Duration.ofSeconds(3));
+            });
     Saga<Sale, Integer> vetted =
         Saga.of(
             "vetted",
@@ -293,6 +303,7 @@ final class Market {
             .saga(pick)
             .saga(vetted)
             .saga(screenedSale)
+            .saga(hasty)
             .service(Service.of("screen", Screen.class, new Screen()))
             .saga(loan)
             .saga(debit)

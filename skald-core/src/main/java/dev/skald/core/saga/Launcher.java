@@ -10,6 +10,7 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.identity.CallKey;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.wire.Bytes;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -94,7 +95,12 @@ record Launcher(
         if (branch.onlyReads) {
           calls.noteRead(branch.target.type(), call, piece.byDefault().length > 0);
         }
-        branch.time = calls.addLate(branch.target.type(), call, since, saga.lateMillis);
+        branch.time =
+            calls.addLate(
+                branch.target.type(),
+                call,
+                since,
+                mayBeHeld(saga, model, branch) ? saga.lateMillis : 0);
       }
       case CHILDREN -> family.launch(saga, index, piece.body());
       case SIGNAL, OPTIONAL_SIGNAL -> {
@@ -131,6 +137,18 @@ record Launcher(
       }
     }
     return saga.startedAt;
+  }
+
+  /**
+   * A step's own limit runs while its call is held, and was chosen for its own service. So the call
+   * goes at once if that might not outlast the bunch, which drains at half its rate or more.
+   */
+  private static boolean mayBeHeld(RunningSaga saga, SagaModel model, Branch branch) {
+    if (saga.lateMillis == 0) {
+      return false;
+    }
+    Duration limit = model.step(branch.step).options().limit();
+    return limit.isZero() || limit.toMillis() > 3L * saga.lateMillis;
   }
 
   /** What the stage that has just ended makes of {@link RunningSaga#lateMillis}. */
