@@ -7,6 +7,7 @@ import dev.skald.core.archive.Chains;
 import dev.skald.core.backup.Cuts;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.wire.Format;
 import dev.skald.simulation.lab.Tape;
 import dev.skald.simulation.load.Client;
 import dev.skald.simulation.load.SpreadLoad;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The continuous archive, in orders of faults that its chains must or can't survive. */
 class ArchiveTest {
@@ -331,11 +333,32 @@ class ArchiveTest {
 
   /** Gives the nodes of the second shard, which shares none with the first. */
   private static void playTrios(BiConsumer<Shop, List<Node>> script) {
-    Stage.play(
+    playTrios(Format.newest(), script);
+  }
+
+  private static void playTrios(int format, BiConsumer<Shop, List<Node>> script) {
+    Stage.playInFormat(
+        format,
         new Layout(6, 1, 2, Settings.DEFAULT).with(ArchiveDrill.AMPLE_LOG),
         stage -> {
           List<Integer> trio = stage.cluster.topology().shards().getLast().nodes();
           script.accept(new Shop(stage), trio.stream().map(stage.cluster::node).toList());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-180, -600, 700})
+  void whileNoDoubtCanBeStoredEverySecondKeepsOrder(long error) {
+    playTrios(
+        Format.oldestWritten(),
+        (shop, trio) -> {
+          trio.getLast().crash();
+          shop.stage.time.runFor(5000);
+          trio.getFirst().setClockError(error);
+          shop.stage.time.runFor(2000);
+
+          assertThat(assertKeepsOrder(shop, () -> shop.stage.time.runFor(4000)))
+              .isGreaterThanOrEqualTo(2);
         });
   }
 

@@ -91,9 +91,9 @@ final class Stage {
   }
 
   /** As {@link #play}, on nodes that know no later format. */
-  static void playInFormat(int format, int shards, Consumer<Stage> script) {
+  static void playInFormat(int format, Layout layout, Consumer<Stage> script) {
     for (long seed = 1; seed <= SEEDS; seed++) {
-      play(new Stage(threeNodes(shards), seed, format), seed, script);
+      play(new Stage(layout, seed, format), seed, script);
     }
   }
 

@@ -86,8 +86,10 @@ final class CutTiming {
     return context.time.reached();
   }
 
+  /** Format 6 can't store a doubt, so there answers wait out any error short of a dispute. */
   private boolean clocksAgree() {
-    return context.time.certain() && context.time.disagreement() <= MOST_ERROR_MILLIS;
+    return context.time.certain()
+        && (context.time.disagreement() <= MOST_ERROR_MILLIS || !context.rows.writes(Format.V7));
   }
 
   /** Of two clocks that differ, the one that the third had sided with. */
