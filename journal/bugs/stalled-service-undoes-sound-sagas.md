@@ -20,4 +20,9 @@ Nothing lets a held call pass whose limit is near, and the limit does not stop w
 
 By reading, a read with `orDefault` would likewise take its default from a sound service.
 
-**Open.**
+**Fix.** A late call is held only if its step has no limit of its own, and its plan has at least the default deadline. Others go at once, as in 0.6.0, so the next service can get their surge.
+
+**What failed.** We first held a call if its limit was over three times its lateness, since a bunch should drain at half its rate. After a stall of 0.9 s, 11 sales still ran out of 3 s, and 82 after one of 2 s: new calls leave far less than that.
+Stopping a step's clock while Skald holds its call would serve both, but changes what `within` promises.
+
+**Tests.** `LateCallsTest.noCallIsHeldPastItsStepsOwnLimit`, and the check.

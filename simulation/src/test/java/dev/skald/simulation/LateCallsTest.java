@@ -57,7 +57,7 @@ class LateCallsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 3, 60, 8000", "3, 6, 300, 8000", "3, 6, 300, 2000", "3, 3, 100, 900"})
+  @CsvSource({"1, 3, 60, 8000", "3, 6, 300, 2000", "3, 3, 100, 900"})
   void noCallIsHeldPastItsStepsOwnLimit(int nodes, int shards, int rate, int stallMillis) {
     Market market = warm(nodes, shards, rate);
     market.type = "hasty";

@@ -16,6 +16,9 @@ import java.util.function.Function;
  * an event loop when their step's time comes, and what they return is stored.
  */
 public final class Plan<I> {
+  /** How long a saga has to be decided, unless its plan says otherwise. */
+  public static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(30);
+
   /** How a step's pieces of work make up its result. */
   public enum Kind {
     /** One piece. */
@@ -68,7 +71,7 @@ public final class Plan<I> {
   private final List<Entry<I>> entries = new ArrayList<>();
   private final List<Published> published = new ArrayList<>();
   private final Set<String> names = new HashSet<>();
-  private Duration deadline = Duration.ofSeconds(30);
+  private Duration deadline = DEFAULT_DEADLINE;
   private boolean independentUndos;
   private boolean exposed = true;
   private String fairBy = "";

@@ -10,7 +10,7 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.identity.CallKey;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.wire.Bytes;
-import java.time.Duration;
+import dev.skald.api.Plan;
 import java.util.List;
 
 /**
@@ -140,15 +140,13 @@ record Launcher(
   }
 
   /**
-   * A step's own limit runs while its call is held, and was chosen for its own service. So the call
-   * goes at once if that might not outlast the bunch, which drains at half its rate or more.
+   * Time limits run while a call is held, which can be for many times its lateness. So a call goes
+   * at once if its plan has asked for more haste than usual.
    */
   private static boolean mayBeHeld(RunningSaga saga, SagaModel model, Branch branch) {
-    if (saga.lateMillis == 0) {
-      return false;
-    }
-    Duration limit = model.step(branch.step).options().limit();
-    return limit.isZero() || limit.toMillis() > 3L * saga.lateMillis;
+    return saga.lateMillis > 0
+        && model.step(branch.step).options().limit().isZero()
+        && saga.terms.deadlineMillis() >= Plan.DEFAULT_DEADLINE.toMillis();
   }
 
   /** What the stage that has just ended makes of {@link RunningSaga#lateMillis}. */
