@@ -16,4 +16,8 @@
 
 **Test.** `checks/finds/slow-clock-reorders-archive-in-roll`.
 
-**Open.**
+**Fix.** Until format 7 a shard cuts by the later clock and waits for the earlier, for any error short of a dispute. A doubt that can't be stored is never relied on.
+
+**Cost.** During the roll, a shard with a replica down and two clocks that differ holds its answers for that long in each second.
+
+**Tests.** `ArchiveTest.whileNoDoubtCanBeStoredEverySecondKeepsOrder`, and the check.

@@ -10,7 +10,6 @@ import dev.skald.core.context.TurnContext;
 import dev.skald.core.identity.CallKey;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.wire.Bytes;
-import dev.skald.api.Plan;
 import java.util.List;
 
 /**
