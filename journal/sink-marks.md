@@ -24,7 +24,10 @@ The proof needs no clock and no order between shards, and is the same for a rest
 
 No record waits for a mark. A task walks the shards with one write at a time and rests 20 ms after each, so a larger cluster has older marks and not more writes. An idle sink writes none.
 
-Where there is no mark, nothing can be proved: the backup is older than the sink or than format 7. The operator then gives an explicit leave for that one history. `alterOffsets` now does nothing.
+Where there is no mark, nothing can be proved: the backup is older than the sink or than format 7. The operator then gives an explicit leave for that one history. 
+
+At first a partition whose offset was within the marks went on by itself, and `alterOffsets` did nothing. An independent tester then lost records in silence after [a rewind](bugs/restore-hides-lost-backfill.md) and after [a topic was made again](bugs/restore-hides-remade-topics-loss.md).
+A restored cluster can't know that offsets went backwards in the time that it lost. So a partition now needs both the marks and an offset that the operator has set.
 
 ## At a change of settings
 

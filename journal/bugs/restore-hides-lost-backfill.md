@@ -17,4 +17,5 @@
 
 **Test.** `checks/finds/restore-hides-lost-backfill`.
 
-**Open.**
+**Mended in part.** The task now stops after every loss until an offset has been set, as in 0.6.0, and `PipelineTest.inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked` shows that.
+**Open:** the offset that its status calls safe is still too high here. The status and the manual name this case, since the restored cluster has nothing to tell it by.

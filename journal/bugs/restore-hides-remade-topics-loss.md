@@ -18,4 +18,5 @@ The manual asks for a new name after that only under "Changing a sink", and the 
 
 **Test.** `checks/finds/restore-hides-remade-topics-loss`.
 
-**Open.**
+**Mended in part.** The task now stops after every loss until an offset has been set, as in 0.6.0, and `PipelineTest.inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked` shows that.
+**Open:** the offset that its status calls safe is still too high here. The status and the manual name this case, since the restored cluster has nothing to tell it by.

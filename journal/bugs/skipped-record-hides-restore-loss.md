@@ -4,7 +4,7 @@
 
 **Cause.** `Admission` took any offset that was set in the new history for a rewind. This one had moved forward.
 
-**Fix.** A partition goes on only from an offset that [every shard has marked](../sink-marks.md). The code that listened to `alterOffsets` is deleted.
+**Fix.** A partition goes on only from an offset that [every shard has marked](../sink-marks.md). Setting an offset no longer suffices.
 
 **Cost.** Up to 50 small writes a second for each busy task. A rewind to exactly the first lost record can be refused if the marks lagged, and the status then names the offset to use.
 

@@ -2,6 +2,7 @@ package dev.skald.kafka;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skald.client.Transport;
 import dev.skald.kafka.SinkNotes.Note;
 import dev.skald.model.wire.SinkMarks.Mark;
 import java.util.Map;
@@ -20,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * <p>The sink's settings are those that it last ran with, or {@link SettingsChange} grants them.
  *
  * <p>The cluster is in the history in which the sink began. A later history may lack records whose
- * offsets are committed. There a partition goes on only from an offset that every shard has in its
- * {@link SettledMarks}, or with the operator's leave.
+ * offsets are committed. There a partition goes on only from an offset that the operator has set,
+ * and that every shard has in its {@link SettledMarks}, or else with the operator's leave. Marks
+ * alone would not do, since they can't know of a rewind or a new topic in the time that was lost.
  */
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
@@ -58,6 +60,38 @@ final class Admission {
     this.config = config;
     this.notes = notes;
     this.history = history;
+  }
+
+  /**
+   * Notes the offsets that an operator has asked for. Connect sets them only afterwards, and may
+   * fail to, so this admits nothing by itself.
+   */
+  static void expect(SinkConfig config, Map<TopicPartition, @Nullable Long> offsets) {
+    try (Transport transport = new Transport(config.options())) {
+      SinkNotes notes = new SinkNotes(transport, config.name);
+      String present = HistoryWatch.present(transport);
+      if (present == null) {
+        LOG.warn("Skald is not ready to be told that the sink's offsets are being set");
+      } else if (!notes.history().read(present).equals(present)) {
+        for (var set : offsets.entrySet()) {
+          Long offset = set.getValue();
+          Note note = notes.partition(set.getKey());
+          if (offset != null && !note.read(setTo(offset, present)).equals(present)) {
+            note.write(setTo(offset, present));
+          }
+        }
+      }
+    } catch (ExecutionException failure) {
+      // The cluster may be gone, and about to be restored. If it is not, its tasks will object.
+      LOG.warn("Could not tell Skald that the sink's offsets are being set", failure);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ConnectException(e);
+    }
+  }
+
+  private static String setTo(long offset, String history) {
+    return "offset " + offset + " in " + history;
   }
 
   /** Hears where the partition is. Only the first offset of each assignment counts. */
@@ -138,7 +172,8 @@ final class Admission {
       throws Objection, ExecutionException, InterruptedException {
     String present = shards.history();
     Note note = notes.partition(partition);
-    if (note.read("no history").equals(present)) {
+    String noted = note.read("no offset");
+    if (noted.equals(present)) {
       return;
     }
     Mark floor = floors.get(partition.toString());
@@ -149,12 +184,12 @@ final class Admission {
         intact = shards.lowest(SettledMarks.listOf(config));
       }
       long safe = intact.getOrDefault(partition.toString(), 0L);
-      if (first > safe) {
+      if (first > safe || !noted.equals(setTo(start, present))) {
         throw new Objection(
             ("Skald's history has changed from %s to %s, so it may have lost records whose offsets"
                     + " are committed. %s is at offset %d%s, and may lack records from offset %d on."
                     + " Stop the connector, set the offsets with PATCH /connectors/NAME/offsets, and"
-                    + " resume it. These or earlier ones are safe: %s, and 0 for any other partition."
+                    + " resume it. These or earlier ones are safe: %s, and 0 for any other partition. But if you have rewound the sink or made its topic again since the loss began, go back to where it then started."
                     + " To go on from where it is, without whatever is lost before that, set %s to %s")
                 .formatted(
                     began,
@@ -162,7 +197,7 @@ final class Admission {
                     partition,
                     first,
                     first > start ? ", where its settings changed" : "",
-                    safe,
+                    Math.min(first, safe),
                     intact,
                     SinkConfig.ALLOW_LOSS,
                     leave));

@@ -46,7 +46,7 @@ final class HistoryWatch {
     return history != null && note(history);
   }
 
-  private static @Nullable String present(Transport transport)
+  static @Nullable String present(Transport transport)
       throws ExecutionException, InterruptedException {
     JsonNode node = transport.send(HttpCall.of("GET", "v1", "admin", "node")).get();
     // A node that has not heard from its cluster, as on an empty disk, may not know the history.

@@ -52,7 +52,8 @@ public final class SkaldSinkConnector extends SinkConnector {
 
   @Override
   public boolean alterOffsets(Map<String, String> current, Map<TopicPartition, Long> offsets) {
-    return true; // A task judges its offsets as it starts.
+    Admission.expect(new SinkConfig(current), offsets);
+    return true;
   }
 
   @Override

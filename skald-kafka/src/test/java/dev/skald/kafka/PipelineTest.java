@@ -496,6 +496,11 @@ class PipelineTest extends EmbeddedNode {
     assertStaysStopped("restored", 6);
     new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of());
     assertStaysStopped("restored", 9);
+    // A mark may be of an earlier topic, so nobody goes on untold. Connect can fail to set an
+    // offset.
+    assertStaysStopped("restored", 4);
+    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of(PARTITION, 3L));
+    assertStaysStopped("restored", 5);
 
     try (Pipeline rewound = pipeline("name=restored")) {
       safeOffset(rewound, 3, Duration.ZERO); // A transaction's marker is at that offset.
