@@ -59,6 +59,8 @@ Read these first. Every other entry follows, by subject.
 | [States, outcomes and collections for other stores](states-in-the-feed.md) | Dropping one key erases a state from every block that shares it. |
 | [Outcomes and durations](business-metrics.md) | Counting by position, from times already read, costs a few nanoseconds. |
 | [Mistakes that stopped a node](application-mistakes.md) | A stored message that halts one leader halts the next as well. |
+| [Holding the upgrade's check to the reader](check-and-reader.md) | Two definitions of one rule stay alike only if a property test ties them. |
+| [An object's backlog of schedules](schedule-backlogs.md) | Holding a backlog in memory fills the heap, and putting it off rewrites every row. |
 
 ## Doing things once
 
@@ -83,6 +85,8 @@ Read these first. Every other entry follows, by subject.
 | [Webhooks stop inferring](declared-webhooks.md) | A margin that cost nothing for a search would have refused hours of payments. |
 | [Lifetimes and accounts](declared-services.md) | Silence can select the stall without stopping the node, and only a request in doubt need keep its credentials. |
 | [Webhooks' events](event-ledger.md) | Numbered offers with kept verdicts survive any deploy. Guessing that a route was renamed did not. |
+| [Assumptions about calls that stay](assumptions-about-calls.md) | Each has a design that would close it, and a reason why that was not built. |
+| [A sink's progress is stored on every shard](sink-marks.md) | What an operator meant can't be inferred from how offsets moved. |
 
 ## Replication and membership
 
@@ -112,6 +116,7 @@ Read these first. Every other entry follows, by subject.
 | [Slow trios](slow-trios.md) | A host that queues while the typical one would not is rested, and one guest replica leads in its trio's place. |
 | [What a new node copies](what-a-new-node-copies.md) | Spares take the same shards as each other, and splits go round the loops. |
 | [Founding without one host](founding-without-one-host.md) | A formatted disk may trust the founding map. Two founders of three may not start alone. |
+| [What a shard's time guarantees](what-a-shards-time-guarantees.md) | The wrong answers lay in the gaps between special cases, so each guarantee got one rule. |
 
 ## Overload
 
@@ -131,6 +136,7 @@ Read these first. Every other entry follows, by subject.
 | [Pacing by modes](pacing-by-modes.md) | Guessing at stalls took about forty constants. This design was replaced. |
 | [Leasing permits](leasing-permits.md) | Few frames, no waits and a full limit can't all be had, so bound the frames. |
 | [Budgets of memory](memory-budgets.md) | A bound for each shard is no bound for a node. |
+| [One ceiling, whatever made the backlog](one-ceiling.md) | A ceiling that always holds was built, and taken back. |
 
 ## Storage
 
@@ -148,6 +154,8 @@ Read these first. Every other entry follows, by subject.
 | [One pace for background work](yielding.md) | Copies, backups and old calls go as fast as live work lets them, above a floor. A join was slow because its node was cold. |
 | [Erasure](erasure.md) | Deleted bytes stay in many places unless a regular pass removes them. |
 | [Assumptions about libraries](library-assumptions.md) | Our assumptions held on the normal path, and failed on the paths after an error. |
+| [Format 7, and ending the roll from 0.5.0](format-7.md) | The last release itself must write the test data of its format. |
+| [What a restore from the archive costs](restore-cost.md) | A restore's cost followed the archive, and not the data that it needed. |
 
 ## Speed and the network
 
@@ -208,6 +216,7 @@ Read these first. Every other entry follows, by subject.
 | [One gesture does one thing](console-gestures.md) | A proof that the operator has looked is worthless if the page supplies it. |
 | [Scoped tokens](scoped-tokens.md) | Tokens in files still work when the cluster is broken. |
 | [Faults of a team's first day](first-day-faults.md) | The JDK's TLS takes more keys than BoringSSL, but its handshakes took three to five times as long. |
+| [Why the next leader is not told of fatal work](fatal-work-and-the-next-leader.md) | A process that dies at once can tell nobody, so every turn would have to be announced. |
 
 ## Checking
 

@@ -123,6 +123,16 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A retry's charge stood beside the blocking work that had replaced it](result-forgets-blocking-fallback.md)
 - [A saga completed unpaid after a 401 and a 503](accepted-answer-excuses-failed-resend.md)
 - [An action that polled its request never had its result accepted](polled-request-stalls-saga.md)
+- [An answer in GBK was read as UTF-8](declared-gbk-answer-is-misread.md)
+- [A failing read with a default got starts refused](failing-optional-read-refuses-starts.md)
+- [A read that was handed over to stopped polling](handed-over-read-stops-polling.md)
+- [HAProxy refused a stream that it had forwarded](haproxy-refusal-hides-charge.md)
+- [A request that the JDK had sent once passed for unsent](jdk-resend-passes-for-unsent.md)
+- [The PostgreSQL recipe took another sale's row for its own](order-recipe-keeps-cancelled-row.md)
+- [The PostgreSQL recipe never committed](order-recipe-never-commits.md)
+- [A refused undo was no longer retried, though it was never in doubt](refused-refund-stops-for-good.md)
+- [A step ran the rounds that it had skipped](second-retry-rule-adds-rounds.md)
+- [An undo is sent to another account than its step](undo-goes-to-another-account.md)
 
 ## Limits and pacing
 
@@ -151,6 +161,12 @@ before any fix. Each is named for its check in `checks/finds`.
 - [Quiet shards rushed the provider after an outage](small-shards-rush-provider.md)
 - [A service under the least rate was paced, and sound sagas were undone](quiet-service-undoes-sagas.md)
 - [A service with steady answers lost a third of its declared rate](steady-service-loses-declared-rate.md)
+- [Calls gave up without being sent, though their address was healthy](full-address-spends-attempts.md)
+- [One action could take all of its service's threads](hung-refunds-delay-new-charges.md)
+- [A limit in flight switched pacing off](limit-in-flight-stops-pacing.md)
+- [Calls to a new service with limits wait unlisted in a roll](new-limited-service-waits-unlisted.md)
+- [One service's stall was a surge at the next](stalled-service-swamps-next-provider.md)
+- [One service's stall undoes sagas at the next, which is sound](stalled-service-undoes-sound-sagas.md)
 
 ## Values
 
@@ -192,6 +208,10 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A record as a map's key was misread, or lost](key-with-creator-is-misread.md)
 - [A large result showed its hidden fields](large-result-shows-hidden-fields.md)
 - [A masked key stalled a paid saga](masked-key-stalls-paid-saga.md)
+- [A `byte[]` may become a `String`, and then reads as Base64](bytes-become-base64-text.md)
+- [Kotlin's value classes are taken for their contents](kotlin-value-classes-are-misread.md)
+- [Ordinary ways to write credentials, lists and offsets were refused](ordinary-forms-refused.md)
+- [A turn met its limit of 4 MiB at 1.8 MB](turn-limit-counts-keys-fourfold.md)
 
 ## Migrations and added fields
 
@@ -251,6 +271,14 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A collection that was replaced by force barred every later one](replaced-collection-bars-later-ones.md)
 - [Two rollbacks merged a set's members](second-rollback-merges-set.md)
 - [Two kinds of stored type are checked only at first use](types-checked-at-first-use.md)
+- [An added field with `storeAs` passes the check, and stops stored objects](added-converted-field-stops-objects.md)
+- [A build that forgets an `@Added` gives stored work zero](forgotten-added-loses-stock.md)
+- [Kotlin can't use `@Added`](kotlin-cannot-declare-added-field.md)
+- [A change of the initial state changes stored objects, with no turn](new-initial-state-changes-stored-objects.md)
+- [An old build refuses work on a state that it has read in part](old-build-refuses-half-read-state.md)
+- [A record that holds its own kind can't be migrated](recursive-record-cannot-be-migrated.md)
+- [A set with a default can't become a list](widened-default-is-refused.md)
+- [A default may go from zero to none, which changes stored objects](widened-field-changes-default.md)
 
 ## Sagas and deploys
 
@@ -339,6 +367,16 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A record in a `Map.Entry` skipped its migration](entry-result-skips-migration.md)
 - [A step that sent a new message undid a saga of 0.4.0](replaced-step-undoes-old-saga.md)
 - [A plan that searched a step's results was undone](searched-results-undo-saga.md)
+- [The changelog's own steps bar the way back](changelog-steps-bar-going-back.md)
+- [A build that crashes once it is healthy bars its own rollback](crashed-build-bars-its-rollback.md)
+- [An upgrade that fails in its check goes on refusing new work](failed-upgrade-holds-new-work.md)
+- [One saga's refusal stopped its shard's timers](final-refusal-stops-saga-timers.md)
+- [A saga whose step is new runs out of time in the roll](new-step-times-out-in-roll.md)
+- [A rollback waits for sagas whose time it has stopped](rollback-waits-for-held-sagas.md)
+- [A stopped cluster can't go back from a build that it never ran](stopped-cluster-bars-rollback.md)
+- [The upgrade of a stopped cluster takes a renamed collection, which then reads as empty](stopped-upgrade-hides-renamed-collection.md)
+- [`skald upgrade` takes a build that renames an object type, and every such object starts again](upgrade-accepts-renamed-type.md)
+- [An upgrade takes the nodes' environment away](upgrade-drops-nodes-environment.md)
 
 ## Schedules and time
 
@@ -378,6 +416,15 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A put-off deletion held the signal that its saga awaited](put-off-ending-holds-saga-signal.md)
 - [An interval or a single time that was set again lost its late occurrences](interval-set-again-drops-late-bills.md)
 - [Over 32 schedules of an object fired out of order](many-schedules-fire-out-of-order.md)
+- [A plan's function that looked at the clock stalled its saga for good](clock-in-plan-stalls-saga.md)
+- [Two clocks that were slow in turn ended a wait early](clocks-slow-in-turn-shorten-waits.md)
+- [Two clocks that were wrong in turn agreed](clocks-wrong-in-turn-expire-keys.md)
+- [A call was given the outcome of a schedule's firing](firing-takes-callers-turn.md)
+- [A mended schedule billed past times again](mended-schedule-repeats-past-bills.md)
+- [One reminder that threw stalled its shard's schedules](one-failed-reminder-stalls-shard.md)
+- [`turn.now()` went back when a replica returned](restart-steps-turn-time-back.md)
+- [A short suspension and a crash ended waits early](short-suspension-shortens-waits.md)
+- [An outage revived a wait that had run out](standing-time-revives-expired-wait.md)
 
 ## Backups
 
@@ -418,6 +465,19 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A cut could expire before its copying began](cut-expires-before-copying.md)
 - [A late upload could hide a bucket's only backup](late-mark-hides-backup.md)
 - [`--keep` deleted the last backup that held the code](keep-prunes-last-code.md)
+- [The archive stalled writes for a quarter of every second](archive-stalls-writes-each-second.md)
+- [A clean stop left its last second out of the archive](clean-stop-loses-last-second.md)
+- [Setting a single node's clock back halts its archive in silence](clock-set-back-halts-archive.md)
+- [A damaged table passed its check, and spoiled a backup](damaged-index-spoils-backup.md)
+- [A mended clock is still blamed, and a restored second is out of order](mended-clock-still-blamed.md)
+- [A new prefix broke the archive in silence](new-prefix-silently-breaks-archive.md)
+- [A row of 0.4.0 is taken for a wrong clock](old-row-taken-for-wrong-clock.md)
+- [One fast clock reordered a restored second](one-fast-clock-reorders-archive.md)
+- [One wrong clock pruned every earlier backup](one-wrong-clock-prunes-backups.md)
+- ["Restorable up to" left out the shards that were lost](restorable-metric-ignores-lost-trio.md)
+- [A scheduled backup defeated one by hand](scheduled-backup-defeats-manual-one.md)
+- [One slow clock makes the console show a dead archive as current](slow-clock-hides-archive-lag.md)
+- [In the roll from 0.6.0, a slow clock reorders a restored second](slow-clock-reorders-archive-in-roll.md)
 
 ## Restores
 
@@ -491,6 +551,18 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A restore after a rollback charged twice](rolled-back-deploy-charges-twice.md)
 - [The repeat of a lost parent was undone while its children stood](lost-parent-is-not-held.md)
 - [A shard that 0.4.0 led went unlisted after `assume-lost`](old-leader-lists-no-loss.md)
+- [A restore used up the machine's ports](archive-restore-exhausts-ports.md)
+- [A node's restore plan outgrew a Kubernetes Secret](archive-restore-overflows-kubernetes-secret.md)
+- [`assume-lost` disowned disks, and left their shard down](assume-lost-leaves-shard-down.md)
+- [A restore from a copy ignored the log of a lost store](copy-ignores-log-of-lost-store.md)
+- [A copy beside the live cluster repeated its payments](released-copy-repeats-payments.md)
+- [A restore crawled after an outage of the bucket](restore-crawls-after-bucket-outage.md)
+- [A restore listed the whole later archive](restore-lists-whole-later-archive.md)
+- [A restore brought later data back with earlier settings](restore-reverts-settings.md)
+- [A restored saga timed out before the recovery had ended](restore-times-out-serviceless-saga.md)
+- [A restored index counted objects that had been lost](restored-index-counts-lost-objects.md)
+- [A restore to the stated second goes back a whole backup](stated-second-precedes-its-backup.md)
+- [A short suspension reordered a restored second](suspension-reorders-restored-second.md)
 
 ## Repeats and order
 
@@ -562,6 +634,8 @@ before any fix. Each is named for its check in `checks/finds`.
 - [The Java client refused a tagged record in a free-form value](java-client-refuses-tagged-details.md)
 - [The Java client took a hidden number for an omitted zero](java-client-zeroes-nested-field.md)
 - [A new call passed those that the Java client was holding](new-call-passes-held-calls.md)
+- [A batch took keys that a header can't carry](batch-key-differs-from-header.md)
+- [All three clients read a result that the node could not give as null](clients-read-lost-result-as-null.md)
 
 ## Other clients and Kafka
 
@@ -597,6 +671,32 @@ before any fix. Each is named for its check in `checks/finds`.
 - [The sink committed past a record that Connect could neither convert nor write](sink-loses-unconverted-record.md)
 - [The sink gave days to a date that reads milliseconds](sink-turns-dates-into-1970.md)
 - [The TypeScript client sent -0 as 0](typescript-drops-zeros-sign.md)
+- [A rewind across a change applies the old converter's last dead letters](changed-sink-applies-dead-letter.md)
+- [A changed sink applied its backlog again](changed-sink-repeats-its-backlog.md)
+- [Deleting a sink's offsets skipped the lost records](deleted-offsets-skip-lost-records.md)
+- [One sold-out sale crashes a TypeScript worker at every attempt](ended-db-crashes-worker.md)
+- [A second spelling still stalls a worker's step if `type` comes after it](late-type-hides-own-spelling.md)
+- [Later records passed the one that failed the task](later-records-pass-failed-one.md)
+- [A worker's result stalls its saga if many of its rows have two spellings](many-second-spellings-stall-step.md)
+- [A Python worker's refusal is lost if another branch is in a savepoint](open-savepoint-hides-refusal.md)
+- [The Python worker could not undo on an SQL_ASCII database](python-worker-misreads-ascii-database.md)
+- [After a restore, records from before a sink's change run under its new settings](restore-crosses-sink-change.md)
+- [A mark covers records that the sink never read, and hides their loss](restore-hides-lost-backfill.md)
+- [An old topic's mark hides what a restore lost of the new one](restore-hides-remade-topics-loss.md)
+- [A rewind across a change repeats what 0.6.0 applied](rewind-passes-low-floor.md)
+- [A sink's start of a saga can pass a record that `assume-lost` has lost](saga-sink-passes-lost-start.md)
+- [A worker's result stalls its saga if it has a field in two spellings](second-spelling-stalls-worker-step.md)
+- [Declaring shared hosts took a service's header away](shared-hosts-breaks-worker-steps.md)
+- [The sink guessed the unit of an added field](sink-misreads-added-time-field.md)
+- [Skipping a record hid a restore's loss](skipped-record-hides-restore-loss.md)
+- [A source that crashes with the cluster misses the loss of what it wrote](source-crash-hides-lost-changes.md)
+- [The feed gave states without a field that only another build had](source-drops-field-in-rollback.md)
+- [A rewind to a "safe" offset that has left the topic skips the lost records](trimmed-rewind-skips-records.md)
+- [A TypeScript worker's parser rejected every fraction](worker-fraction-stalls-saga.md)
+- [A worker's result was read as loosely as any answer](worker-result-is-silently-misread.md)
+- [A worker took a rollback for a commit](worker-takes-rollback-for-commit.md)
+- [A worker's step wrote after its transaction had ended](worker-write-escapes-rollback.md)
+- [A rewind after a restore applies a dead letter](rewind-applies-dead-letters.md)
 
 ## Webhooks
 
@@ -627,6 +727,13 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A node that had just started dropped a webhook's fallback](new-disk-drops-webhooks-fallback.md)
 - [An event that 0.4.0 had taken went to its fallback after the upgrade](upgrade-repeats-paid-signal.md)
 - [A webhook delivered null in a required field, and refused what it had delivered](webhook-delivers-missing-field.md)
+- [The Adyen recipe ignored a failed capture](adyen-recipe-ignores-failed-capture.md)
+- [A payment for an expired saga skips its fallback](expired-saga-drops-late-payment.md)
+- [A late second payment misses its fallback if the first one ended the saga](last-wait-loses-late-fallback.md)
+- [A payment that came after its saga had expired went nowhere](late-payment-skips-its-fallback.md)
+- [A resent webhook completed a sale whose payment was in a wallet](resent-webhook-pays-twice.md)
+- [The Stripe recipes polled an answer that can't change](stripe-recipe-never-leaves-processing.md)
+- [After the upgrade, a payment that completed a sale is credited to the wallet too](upgrade-credits-entered-payment.md)
 
 ## Listings and the feed
 
@@ -648,6 +755,22 @@ before any fix. Each is named for its check in `checks/finds`.
 - [An ended saga kept the terms of a faulty migration](retired-saga-keeps-wrong-terms.md)
 - [One ended saga shut all the indexes of its type](ended-saga-shuts-indexes.md)
 - [One quarantined saga shut all the indexes of its type](quarantined-saga-shuts-indexes.md)
+- [A node that is short of connections ends a stream of events before its first value](busy-node-streams-no-value.md)
+- [The feed from a time passed over sagas that a fast clock had dated](fast-clock-hides-saga-from-feed.md)
+- [A follower's copy went stale when `addToFeed` was rolled back](feed-omits-states-after-rollback.md)
+- [The feed gives a removed field's old value in place of a derived one](feed-repeats-removed-field.md)
+- [A saga's row lacked `awaiting` and `results`](listed-saga-omits-its-wait.md)
+- [After a rollback, one odd state blocks its shard's feed](odd-state-blocks-feed-in-rollback.md)
+- [An ordered index disagreed with a scan at the extremes, and misread short bounds](ordered-index-misses-extremes.md)
+- [A published result with a nonce made every watch spin](published-nonce-makes-watch-spin.md)
+- [A purged saga left every index](purged-saga-leaves-index-totals.md)
+- [Totals counted sagas that had expired](raised-retention-inflates-index-totals.md)
+- [A read's journal said that it took its default, and the plan used its answer](read-journal-claims-default.md)
+- [A raise of the retention brought expired sagas back, outside their indexes](retention-raise-revives-unindexed-sagas.md)
+- [Retiring the plan of a saga that was being undone shut its type's indexes](retired-plan-shuts-saga-indexes.md)
+- [A saga's watch passed over values without `skipped`](saga-watch-skips-in-silence.md)
+- [An index on `stalled` left out sagas that wait for an operator](stalled-index-omits-held-sagas.md)
+- [A browser's stream got a bare 429](stream-gets-bare-429.md)
 
 ## Tokens and certificates
 
@@ -672,6 +795,8 @@ before any fix. Each is named for its check in `checks/finds`.
 - [`renew` signed with another cluster's key](renew-takes-wrong-authority.md)
 - [A node started with the key of another certificate](mismatched-key-passes-start-up.md)
 - [A PKCS#8 key with a traditional label stopped a start](mislabelled-key-stops-start.md)
+- [A fast clock lengthened a watch token](fast-clock-prolongs-watch-token.md)
+- [A starting node took a revoked token](starting-node-takes-revoked-token.md)
 
 ## Erasure
 
@@ -693,6 +818,10 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A backup of a cluster of format 4 showed its secrets](old-format-backup-shows-secrets.md)
 - [The metric of erasure was too low under steady deletions, and too high behind messages](steady-deletions-hold-erasure-metric.md)
 - [The metric of erasure guessed the dates that it lacked](undated-deletions-reported-erased.md)
+- [Dropping an `Unknown` hides a removed field from erasure](dropped-unknown-hides-field.md)
+- [A field that a deploy has removed outlives erasure](removed-field-outlives-erasure.md)
+- [After a cut of the retention, one expired entry hid a journal's older ones](retention-cut-hides-old-journal.md)
+- [After a cut of the retention, a purge misses the copy that a split has left](split-copy-outlives-purge-after-cut.md)
 
 ## Halts and memory
 
@@ -725,6 +854,17 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A wide saga took nodes past their memory](wide-saga-passes-memory-bound.md)
 - [Blocking code that called `System.exit` stopped nodes for ever](blocking-code-calls-exit.md)
 - [New leaders kept their loop from its heartbeats, election after election](new-leaders-stall-their-loop.md)
+- [A cancel during a deploy halted a node](cancel-during-deploy-halts-node.md)
+- [A node's repeated work could end in silence](chores-die-in-silence.md)
+- [One object's due schedules filled the heap](due-schedules-fill-the-heap.md)
+- [One browser's watch halted node after node](event-stream-halts-nodes.md)
+- [A page of the feed halted node after node](feed-page-halts-nodes.md)
+- [A shard that had just been found behind refused the modest with the greedy](first-hold-refuses-everyone.md)
+- [One object's batches get other tokens' calls to idle objects refused](long-batch-shuts-out-others.md)
+- [Many small backlogs of schedules fill the heap](many-backlogs-fill-the-heap.md)
+- [Unread events took the room of all requests](sleeping-watchers-refuse-all-calls.md)
+- [Schedules that wait for a slow handler keep their events in the heap](waiting-bodies-fill-the-heap.md)
+- [Clients that only waited took every connection](waiting-clients-shut-out-health.md)
 
 ## Stalls
 
@@ -806,6 +946,24 @@ before any fix. Each is named for its check in `checks/finds`.
 - [`skald nodes` showed live nodes as dead](new-directory-leader-shows-nodes-dead.md)
 - [A cluster with a `knownHistory` could be founded again](refounded-cluster-is-deaf.md)
 - [A node that restarts while one of its links is cut stays unhealthy](restart-beside-cut-link.md)
+- [Growth beside a restarting spare puts a majority in one zone](absent-spare-crowds-zone.md)
+- [An added node dialled its peers' old addresses](added-node-dials-old-addresses.md)
+- [Draining a full disk freed none of it](drained-full-disk-stays-full.md)
+- [A leader with a full disk let no copy be made](full-leader-blocks-its-drain.md)
+- [One spare's full disk keeps a shard at three copies](full-newcomer-blocks-growth.md)
+- [Replicas that were rebuilt away from a full disk are moved back to it](full-node-gets-replicas-back.md)
+- [A shard on its way to five copies stopped with one zone](growth-loses-zone-tolerance.md)
+- [With a home, leaders stayed uneven](home-leaders-stay-uneven.md)
+- [One member's long copy kept another out](long-copy-keeps-member-out.md)
+- [Racks drew a shard's majority into one region](racks-put-majority-in-region.md)
+- [Removed nodes made a small cluster count as large](removed-nodes-forbid-direct-links.md)
+- [A node that restarted with one link cut never became healthy](restart-with-a-cut-link.md)
+- [Hosts that had lost the routers were answered through them](routers-hide-working-links.md)
+- ["Settled" said nothing about copies](settled-with-copies-missing.md)
+- [A full disk beside a death blocked both rebuilds](two-faults-block-five-rebuilds.md)
+- [A busy neighbour starves compaction](busy-neighbour-starves-compaction.md)
+- [A costly handler gets sound hosts rested](costly-handler-rests-sound-hosts.md)
+- [Beside a zone of one node, no shard could split](small-zone-forbids-splits.md)
 
 ## Commands and the console
 
@@ -845,6 +1003,9 @@ before any fix. Each is named for its check in `checks/finds`.
 - [`skald up` timed out if HTTPS had been switched on by hand](up-times-out-on-https.md)
 - [`restart`, `status` and `add-node` ignored HTTPS that was switched on by hand](restart-times-out-on-https.md)
 - [`upgrade` stopped half-way if HTTPS had been switched on by hand](upgrade-times-out-on-https.md)
+- [Dismiss asked about discarding a message, and then completed a checkout](console-dismiss-misleads.md)
+- [A repeated `add-node` added a second node](repeated-add-node-adds-more.md)
+- [The runbook's first step showed nothing of a deleted object](runbook-journal-misses-deletion.md)
 
 ## The test kit and the simulation
 
@@ -864,3 +1025,4 @@ before any fix. Each is named for its check in `checks/finds`.
 - [Slow steps and schedules wait for spare time](slow-step-waits-for-bulk.md)
 - [A filling dropped an ended saga from its indexes](refill-drops-ended-saga.md)
 - [The audit of indexes counted entries after some had expired](index-audit-counts-after-expiry.md)
+- [The test of a cold node's relief depended on who won an election](cold-relief-test-needed-an-election.md)
