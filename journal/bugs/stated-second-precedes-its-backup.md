@@ -14,6 +14,10 @@
 
 **Siblings,** read. The console's tile rounds the same way. With `keep = 1`, or while the first backup is the only restorable time, that second is refused. So it is after a broken chain, until the archive passes the new base.
 
-**Test.** `checks/finds/stated-second-precedes-its-backup`.
+**Fix.** A whole second also names a backup that was cut within it. If the archive can't give that second's start, because it is in doubt, missing or before the first backup, `RestorePoint.at` takes that backup and says so. That covers the tile and both other siblings, and archives that are already stored.
 
-**Open.**
+**Cost.** Such a restore may hold up to 999 ms of writes after the second's start. The warning gives the exact time. A time with a fraction never leads to a later state, and nor does a second that the archive has.
+
+**Rejected,** by reasoning. Rounding the metric up would state a second whose last writes no restore has. A metric with a fraction is exact, but `date` and people cut the fraction off.
+
+**Test.** `ArchiveReadingTest`, and `checks/finds/stated-second-precedes-its-backup`.

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -145,6 +146,50 @@ class ArchiveReadingTest {
     assertThat(warnings).isEmpty();
     assertThat(at(6, false).time()).isEqualTo(4000);
     assertThat(warnings).singleElement().asString().contains("00:00:04Z", "--any-order");
+  }
+
+  private String backUpAt(long cut) throws IOException {
+    Mark mark = new Mark(1, cut, cut, cut);
+    List<Shard> shards =
+        Stream.of(0, 100)
+            .map(id -> new ShardCut(1, id, id + 100, 0, cut, List.of(), mark))
+            .map(shard -> new Shard(shard, List.of()))
+            .toList();
+    return bucket.write(
+        Instant.ofEpochMilli(cut), new Contents(6, bucket.read(backup).origin(), shards));
+  }
+
+  private RestorePoint atMillis(long millis, String... backups) throws IOException {
+    return RestorePoint.at(
+        bucket, List.of(backups), Instant.ofEpochMilli(millis), false, warnings::add);
+  }
+
+  @Test
+  void aSecondInDoubtGivesWayToABackupThatWasCutWithinIt() throws IOException {
+    for (int second = 2; second <= 8; second++) {
+      ship(1, List.of(segment(0, second, 0, second > 4), segment(100, second, 0, false)));
+    }
+    String later = backUpAt(7400);
+
+    assertThat(atMillis(4000, backup, backUpAt(4400)).time()).isEqualTo(4000);
+    assertThat(warnings).isEmpty();
+    assertThat(atMillis(7000, backup, later).backup()).isEqualTo(later);
+    assertThat(warnings).singleElement().asString().contains("00:00:07.400Z");
+    assertThat(atMillis(6000, backup, later).time()).isEqualTo(4000);
+    assertThat(atMillis(7399, backup, later).time()).isEqualTo(4000);
+  }
+
+  @Test
+  void soDoesOneThatTheArchiveLacksOrThatPrecedesEveryBackup() throws IOException {
+    shipEach(1, 0, 2, 4);
+    shipEach(2, 100, 2, 4);
+    String later = backUpAt(7400);
+
+    assertThat(atMillis(7000, backup, later).backup()).isEqualTo(later);
+    assertThat(atMillis(7000, later).backup()).isEqualTo(later);
+    assertThatThrownBy(() -> atMillis(6000, backup, later))
+        .hasMessageContaining("can't be restored");
+    assertThatThrownBy(() -> atMillis(7399, later)).hasMessageContaining("can't be restored");
   }
 
   @Test
