@@ -14,6 +14,8 @@
 
 **Siblings,** read. A fast clock on that node gives a false warning.
 
-**Test.** `checks/finds/slow-clock-hides-archive-lag`.
+**Fix.** The tile goes by the median clock of the nodes that it shows, so one wrong clock of three moves it neither way. Of two it takes the later, since a false warning does less harm than a missing one. It costs a sort for each refresh.
 
-**Open.**
+**Rejected,** by reasoning. The browser's clock is one clock too.
+
+**Test.** `ConsoleTest#oneWrongClockDoesNotDecideWhetherTheArchiveIsLate`, and `checks/finds/slow-clock-hides-archive-lag`.

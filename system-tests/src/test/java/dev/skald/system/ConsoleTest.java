@@ -525,6 +525,28 @@ class ConsoleTest {
         .containsText(Pattern.compile("release-calls.*From 1970-01-01.*end-recovery"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"-3600000, 90000, 1", "3600000, 2000, 0"})
+  void oneWrongClockDoesNotDecideWhetherTheArchiveIsLate(long error, long lag, int warnings) {
+    page.route(
+        "**/v1/admin/cluster*",
+        route -> {
+          JsonNode view = Json.tree(route.fetch().body());
+          long now = System.currentTimeMillis();
+          for (JsonNode node : view.path("nodes")) {
+            ((ObjectNode) node).put("restorable", now - lag);
+            ((ObjectNode) node.path("stats")).put("time", now);
+          }
+          ((ObjectNode) view.at("/nodes/0/stats")).put("time", now + error);
+          route.fulfill(new Route.FulfillOptions().setBody(view.toString()));
+        });
+    signIn("adminToken");
+
+    Locator tile = part(".tile", "Restorable up to");
+    assertThat(tile).containsText("ago");
+    assertThat(tile.locator(".warn").count()).isEqualTo(warnings);
+  }
+
   @Test
   void workThatStaysInDoubtAfterARecoveryShowsWithTheLastCommand() {
     page.route(

@@ -49,12 +49,13 @@ export function overviewPage(state) {
   ];
 }
 
-/** Every node tells of all shards, but may not have heard the latest. The lag is by its own clock. */
+/** Every node tells of all shards, but may not have heard the latest. The lag is by the median clock, since any one may be wrong. */
 function archiveTile({ nodes }) {
   const [best] = nodes.filter((node) => "restorable" in node).sort((a, b) => b.restorable - a.restorable);
   if (!best) return false;
   if (!best.restorable) return tile("Restorable up to", "–", "not known yet", "warn");
-  const lag = Math.max(0, best.stats.time - best.restorable);
+  const clocks = nodes.filter((node) => node.stats).map((node) => node.stats.time).sort((a, b) => a - b);
+  const lag = Math.max(0, clocks[Math.floor(clocks.length / 2)] - best.restorable);
   return tile("Restorable up to", instant(best.restorable).slice(11, 19), `UTC, ${duration(lag)} ago`, lag > 60_000 ? "warn" : "");
 }
 
