@@ -16,4 +16,4 @@
 
 **Test.** `checks/finds/clock-set-back-halts-archive`.
 
-**Open.**
+**Open.** No fix has been tried. A restore ends only at a cut, and cuts are named by the shard's time, so shipping segments sooner would not be enough. Either that time must keep moving while the clock is behind it, which changes when every wait and schedule is due, or the archive needs cuts that are not whole seconds, in `CutTiming`, `Chains` and `Restorable` alike.
