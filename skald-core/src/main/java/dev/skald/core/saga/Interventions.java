@@ -113,7 +113,7 @@ final class Interventions {
       throw new Failure(ResultCode.CONFLICT, PASSED_OVER);
     }
     machine.unusedSignals.acknowledge(saga.current(), request);
-    late.taken(request);
+    late.taken(request, saga.current());
     return saga.current();
   }
 

@@ -22,15 +22,23 @@ import java.util.List;
  */
 record LateEvents(TurnContext context) {
   /** A saga has taken that signal. An event with no id is not in the ledger either. */
-  void taken(Request.Signal signal) {
+  void taken(Request.Signal signal, SagaRow saga) {
     if (signal.isFromWebhook() && signal.offer() == null) {
       context.names.use(rowOfUnnamedEvent(signal));
+    } else if (signal.isFromWebhook() && saga instanceof EndedSaga) {
+      storeProof(saga); // The event may have ended it before it was known to be one.
     }
   }
 
   void ended(RunningSaga saga) {
     SagaModel plan = context.catalog.saga(saga.address.type(), saga.terms.version());
-    if ((plan == null || plan.awaitsSignals()) && context.rows.writes(Format.V7)) {
+    if (plan == null || plan.awaitsSignals()) {
+      storeProof(saga);
+    }
+  }
+
+  private void storeProof(SagaRow saga) {
+    if (context.rows.writes(Format.V7)) {
       List<SagaRow.Signal> others = saga.signals.stream().filter(each -> !each.ofEvent()).toList();
       Output names = new Output(16).varint(others.size());
       others.forEach(each -> names.string(each.name()));

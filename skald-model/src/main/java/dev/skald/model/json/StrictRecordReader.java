@@ -13,6 +13,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.sym.PropertyNameMatcher;
 import tools.jackson.core.util.Named;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.StdDeserializer;
@@ -95,17 +96,20 @@ final class StrictRecordReader extends StdDeserializer<Object> {
           default -> throw Problems.field(parser, "must be an object");
         };
     @Nullable Object[] values = new Object[fields.length];
+    boolean[] given = new boolean[fields.length];
+    List<String> others = List.of();
     for (; index != PropertyNameMatcher.MATCH_END_OBJECT; index = parser.nextNameMatch(names)) {
       if (index < 0) {
-        List<String> known = Arrays.stream(fields).map(Field::name).toList();
-        if (WorkerJson.mayPassOver(parser.currentName(), known, parser, context)) {
-          parser.nextToken();
-          parser.skipChildren();
-          continue;
+        if (context.isEnabled(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)) {
+          throw unknown(parser.currentName(), parser);
         }
-        throw Problems.field(parser, "is unknown; the fields are " + known)
-            .prependPath(type, parser.currentName());
+        others = others.isEmpty() ? new ArrayList<>() : others;
+        others.add(parser.currentName());
+        parser.nextToken();
+        parser.skipChildren();
+        continue;
       }
+      given[index] = true;
       try {
         values[index] = read(fields[index], parser, context);
       } catch (JacksonException e) {
@@ -113,6 +117,11 @@ final class StrictRecordReader extends StdDeserializer<Object> {
       }
     }
     for (int i = 0; i < values.length; i++) {
+      for (String other : given[i] ? List.<String>of() : others) {
+        if (WorkerJson.areAlike(other, fields[i].name)) {
+          throw unknown(other, parser);
+        }
+      }
       if (values[i] == null) {
         if (!fields[i].optional) {
           throw Problems.field(parser, "is required").prependPath(type, fields[i].name);
@@ -121,6 +130,11 @@ final class StrictRecordReader extends StdDeserializer<Object> {
       }
     }
     return construct(values, parser);
+  }
+
+  private JacksonException unknown(String name, JsonParser parser) {
+    List<String> known = Arrays.stream(fields).map(Field::name).toList();
+    return Problems.field(parser, "is unknown; the fields are " + known).prependPath(type, name);
   }
 
   private static @Nullable Object read(

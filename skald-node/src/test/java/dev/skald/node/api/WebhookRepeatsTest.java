@@ -385,6 +385,21 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
+  void soDoesASecondPaymentForASagaThatTheFirstEnded() throws IOException {
+    begin("psp");
+    Delivery paid = Delivery.signal(BILL, "b", "paid", new Receipt(Instant.EPOCH, null));
+    send(Request.start("bill", "b", Json.write(1), 0));
+    assertThat(post("psp", paid.orElse(Delivery.call(new Till.Add(5), "t1", "e1", created))))
+        .isEqualTo(200);
+    cluster.time().skip(3 * DAY);
+    cluster.time().runFor(60_000);
+
+    assertThat(post("psp", paid.orElse(Delivery.call(new Till.Add(7), "t1", "e2", created))))
+        .isEqualTo(200);
+    assertThat(cents("t1")).isEqualTo(7);
+  }
+
+  @Test
   void butNotIfTheSagaMayHaveHadItOutsideTheLedger() throws IOException {
     begin("psp");
     Delivery unnamed = Delivery.signal(BILL, "b", "paid", new Receipt(Instant.EPOCH, null));
