@@ -10,4 +10,4 @@
 
 **Cause** (read). `EventStream.next` ends a hurried stream before it asks for anything. That suited a node that stops, but a request may now be hurried from its start.
 
-**Open.**
+**Fix.** A hurried stream ends only after its first answer, which waits for nothing. The test is `WatchRoutesTest.aHurriedStreamGivesItsValueAndLeavesItsBrowserASecondBetweenAttempts`.

@@ -16,4 +16,4 @@
 
 **Test.** `checks/finds/last-wait-loses-late-fallback`.
 
-**Open.**
+**Fix.** The proof that an event was used is stored after the event is acknowledged, also if its saga has ended by then. The test is `WebhookRepeatsTest.soDoesASecondPaymentForASagaThatTheFirstEnded`.

@@ -17,4 +17,4 @@ In the draft, a second spelling in the sealed record itself, before `type`, stal
 
 **Test.** `checks/finds/late-type-hides-own-spelling`.
 
-**Open.**
+**Fix.** The look-up by path has gone: see [many-second-spellings-stall-step](many-second-spellings-stall-step.md).

@@ -17,4 +17,6 @@ It completed when the further fields had unrelated names, and on 0.6.0 (one run 
 
 **Test.** `checks/finds/many-second-spellings-stall-step`.
 
-**Open.**
+**Fix.** This was the rule's second break, so its design changed. `StrictRecordReader` notes the names that it passes over, and compares them at the object's end with the fields that it did not get. Nothing is parsed twice, and no path is needed.
+
+**Still open.** A type that Jackson reads itself, such as a record with Jackson's annotations, passes over every further field, as in 0.6.0. So a misspelled optional field of such a type stays empty.

@@ -14,6 +14,6 @@
 
 **Siblings,** read. `WorkerJson.OtherFields` has the same rule, for types with no `StrictRecordReader`.
 
-**Fix.** Another spelling is an error only if the object lacks the field's own. Both readers ask that of the result's tree, which is parsed only when two names clash.
+**Fix.** Another spelling is an error only if the object lacks the field's own. The first form asked that of the result's tree, and [broke again](many-second-spellings-stall-step.md).
 
 **Tests.** Two more cases of `RemoteStepsTest.aResultIsReadAsStrictlyAsAClientsBodyButMayHaveLaterFields`, and the check.

@@ -512,7 +512,10 @@ public final class SagaEngine {
   /** A call needs another build. If that is being rolled out, its saga waits for it. */
   public void callDeferred(Call call, long nextAttempt) {
     RunningSaga saga = callerOf(call);
-    if (saga != null && context.agreement().isDeploying()) {
+    if (saga != null
+        && context
+            .agreement()
+            .isDeploying(saga.branches.get(call.key().branch()).part(call.action()))) {
       machine.awaitUpgrade(saga, call.key().branch(), nextAttempt);
       machine.save(saga);
     }

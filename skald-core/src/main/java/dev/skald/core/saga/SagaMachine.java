@@ -182,7 +182,7 @@ final class SagaMachine {
     if (saga.branches.get(index).state() == Branch.State.PENDING) {
       store.putDetail(saga, index, step);
       tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
-      if (context.agreement().isDeploying()) {
+      if (context.agreement().isDeploying(saga.branches.get(index).part(step.name()))) {
         awaitUpgrade(saga, index, saga.branches.get(index).time);
       }
       proceed(saga);

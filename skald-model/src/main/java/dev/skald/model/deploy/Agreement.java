@@ -127,6 +127,11 @@ public record Agreement(
         || (everywhere != null && everywhere.contains(Parts.DEPLOY));
   }
 
+  /** The same, for work that needs that part. A deploy that removes the part waits for the work. */
+  public boolean isDeploying(String part) {
+    return isDeploying() && !isLeaving(part);
+  }
+
   /** Whether some node, or the announced build, has none of that service's actions. */
   public boolean lacksService(String service) {
     String start = Parts.action(service, "");

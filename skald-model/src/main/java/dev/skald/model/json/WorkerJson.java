@@ -6,8 +6,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Reads a worker's result by the rules for a client's body. Workers are deployed first, so it
- * passes over a field that the type lacks, unless that stands in for one of its own in another
- * spelling.
+ * passes over a field that the type lacks, unless that stands in for a plain record's own in
+ * another spelling.
  */
 public final class WorkerJson {
   private static final JsonMapper MAPPER =

@@ -61,7 +61,7 @@ final class EventStream {
   }
 
   void next() {
-    if (hurried.getAsBoolean()) {
+    if (begun && hurried.getAsBoolean()) {
       end(part(RETRY + "\n"));
     } else {
       poll.ask(version, begun ? WAIT_MILLIS : 0, this::take);

@@ -22,6 +22,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,13 +159,14 @@ class WatchRoutesTest extends ApiFixture {
   }
 
   @Test
-  void aStreamThatIsHurriedLeavesItsBrowserASecondBetweenAttempts() {
+  void aHurriedStreamGivesItsValueAndLeavesItsBrowserASecondBetweenAttempts() {
     List<Answer> parts = new ArrayList<>();
     Streaming.Sink sink =
         new Streaming.Sink() {
           @Override
           public void write(Answer part, Runnable next) {
             parts.add(part);
+            next.run();
           }
 
           @Override
@@ -173,11 +175,13 @@ class WatchRoutesTest extends ApiFixture {
           }
         };
 
-    new EventStream("", (after, wait, done) -> {}, () -> true, sink, part -> part, () -> {}).next();
+    Answer value = new Answer(200, "{\"version\":\"a\"}".getBytes(UTF_8), Map.of());
+    EventStream.Poll poll = (after, wait, done) -> done.accept(value);
+    new EventStream("", poll, () -> true, sink, part -> part, () -> {}).next();
 
     assertThat(parts)
         .map(part -> new String(part.body(), UTF_8))
-        .containsExactly("retry: 1000\n\n");
+        .containsExactly("retry: 1000\nid: a\ndata: {\"version\":\"a\"}\n\n", "retry: 1000\n\n");
   }
 
   @Test
