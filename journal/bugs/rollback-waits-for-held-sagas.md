@@ -14,4 +14,4 @@
 
 **Siblings** (read). A new action goes the same way, through `SagaEngine.callDeferred`. A roll that is left half-way holds such sagas, and what they have reserved, without limit.
 
-**Fix.** A saga's time stops only for a step or a call whose code the announced build has: `Agreement.isDeploying(part)`. So the rollback's own announcement lets the deadlines run, and those sagas are undone. A roll that is left half-way still holds them, listed as stalled. No independent tester has tried this.
+**Fix.** A saga's time stops only for a step or a call whose code the announced build has: `Agreement.isDeploying(part)`. So the rollback's own announcement lets the deadlines run, and those sagas are undone. A roll that is left half-way still holds them, listed as stalled. The test is `RolledOutFieldTest.butDeadlinesRunAgainOnceABuildWithoutThatStepIsAnnounced`. No independent tester has tried this.

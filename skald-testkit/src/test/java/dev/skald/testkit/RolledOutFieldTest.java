@@ -10,6 +10,8 @@ import dev.skald.api.Step;
 import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Announcement;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -172,6 +174,20 @@ class RolledOutFieldTest {
     }
 
     assertAllCompleted();
+  }
+
+  @Test
+  void butDeadlinesRunAgainOnceABuildWithoutThatStepIsAnnounced() {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    restart(0, app(new BusyShelf(List.of()), new BusyShelf.Reserve()));
+
+    byte[] rollback = Json.write(new Announcement(new Catalog(OLD).manifest(), true, false));
+    cluster.ask(cluster.node(1), new Request.Cluster("announce", "", rollback));
+    cluster.time().runFor(3 * DEADLINE.toMillis());
+
+    assertThat(outcomes())
+        .anyMatch(outcome -> outcome.contains("compensated"))
+        .noneMatch(outcome -> outcome.contains("running"));
   }
 
   @ParameterizedTest
