@@ -6,4 +6,4 @@
 
 **Cause** (confirmed). `Priorities` runs compaction in `SCHED_IDLE`, where it got under 1% of the core. Moving those threads to the normal class cured it within 10 s.
 
-**Open.** That class was chosen to protect latency at the peak, so a change must be timed there. The check is `checks/finds/busy-neighbour-starves-compaction`.
+**Open.** That class was [chosen to protect latency](../background-work.md), so a change must be timed there. The check is `checks/finds/busy-neighbour-starves-compaction`.
