@@ -20,3 +20,6 @@ A leader that may have missed a raise records nothing, and leaves expired sagas'
 **A wrong test.** The first version passed on the old code, since it waited so long that the simulated store had dropped the rows. It now raises the retention as soon as a saga gives 410.
 
 **Test.** `RetentionChangeTest.aRaiseBringsBackNoSagaThatHasExpired`.
+
+**A test that changed.** `IndexFaultsTest.aSagasEntriesGoWhenItIsPurgedOrExpires` skipped to an hour past its sagas' expiry, and required their entries to be gone 3 s later. A node takes a skip for a sleep, and needs over 3 s of answers to rule out a raise, so the entries now went a little later, as did the sagas' rows.
+The test now skips to 10 s before the expiry, requires every entry to be there, and requires all to be gone 3 s after it.

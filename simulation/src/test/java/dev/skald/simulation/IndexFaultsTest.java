@@ -433,18 +433,24 @@ class IndexFaultsTest {
             String.class,
             plan -> plan.awaitSignal("go", String.class, Duration.ofSeconds(1)));
     start(PLAIN.saga(saga).index(Index.of(saga, "it").by("input")), 3, 1);
+    long retention = Duration.ofHours(2).toMillis();
+    long firstExpiry = cluster.time().trueMillis() + retention;
     for (int i = 0; i < 20; i++) {
       client.persist(Request.start("wait", "s" + i, Json.write("ada"), 0));
     }
     finish();
+    long lastExpiry = cluster.time().trueMillis() + retention;
     new Reshaper(cluster).split(cluster.topology().shards().getFirst());
     client.askOk(new Request.Purge(new Address("wait", "s0"), ""));
     assertThat(cluster.time().runUntil(() -> cluster.topology().shards().size() == 4, 60_000))
         .isTrue();
     finish();
     assertThat(FinalState.count(cluster, Table.INDEX_ENTRY)).isEqualTo(19);
-    new Pace(cluster).advance(Duration.ofHours(3));
-    cluster.time().runFor(3000);
+    // After a skip, as after a sleep, nodes take some seconds to rule out a raise of the retention.
+    new Pace(cluster)
+        .advance(Duration.ofMillis(firstExpiry - 10_000 - cluster.time().trueMillis()));
+    assertThat(FinalState.count(cluster, Table.INDEX_ENTRY)).isEqualTo(19);
+    cluster.time().runFor(lastExpiry + 3000 - cluster.time().trueMillis());
     finish();
     for (Table table : EnumSet.range(Table.INDEX_ENTRY, Table.INDEX_TIMER)) {
       assertThat(FinalState.count(cluster, table)).as(table.name()).isZero();
