@@ -1,7 +1,5 @@
 package dev.skald.node;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.cluster.History;
 import dev.skald.core.cluster.NodeSpec;
@@ -18,6 +16,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -46,9 +45,6 @@ final class LostNodes {
 
   /** A node has to sync a file before it answers {@link #LOST}. */
   private static final int SAVE_MILLIS = 2 * PeerQueries.TIMEOUT_MILLIS;
-
-  /** A question is dropped while a connection is being made, so one silence shows little. */
-  private static final int TRIES = 2;
 
   record Outcome(String lost, List<String> told, List<String> unreachable, int knownHistory) {}
 
@@ -91,23 +87,14 @@ final class LostNodes {
     if (question.startsWith(HEARS)) {
       ClusterMap map = node.host.clusterMap();
       List<ShardSpec> shards = map.topology().shards();
-      return hears(Integer.parseInt(subject), TRIES)
-          .thenApply(heard -> new Testimony(heard, map.history(), shards).toBytes());
+      return node.peerQueries
+          .insist(Integer.parseInt(subject), ALIVE, PeerQueries.TIMEOUT_MILLIS)
+          .thenApply(heard -> new Testimony(heard.isPresent(), map.history(), shards).toBytes());
     }
     Input in = new Input(HexFormat.of().parseHex(subject));
     return node.host
         .assumeLost(History.read(in), readShards(in))
         .thenApply(taken -> new Output(1).bool(taken).toBytes());
-  }
-
-  private CompletableFuture<Boolean> hears(int subject, int tries) {
-    return node.peerQueries
-        .ask(subject, ALIVE)
-        .thenCompose(
-            answer ->
-                answer.isPresent() || tries == 1
-                    ? completedFuture(answer.isPresent())
-                    : hears(subject, tries - 1));
   }
 
   /** The operator's command. */
@@ -166,9 +153,12 @@ final class LostNodes {
   }
 
   private CompletableFuture<Map<Integer, Testimony>> askWhoHears(int lost, List<Integer> others) {
-    int millis = (TRIES + 1) * PeerQueries.TIMEOUT_MILLIS;
+    int millis = (PeerQueries.TRIES + 1) * PeerQueries.TIMEOUT_MILLIS;
     return CompletableFuture.supplyAsync(
-        () -> askEach(others, HEARS + lost, millis, Testimony::read), OffLoop.THREADS);
+        () ->
+            askEach(
+                others, id -> node.peerQueries.insist(id, HEARS + lost, millis), Testimony::read),
+        OffLoop.THREADS);
   }
 
   private List<String> namesOf(List<Integer> nodes) {
@@ -260,14 +250,17 @@ final class LostNodes {
   private List<Integer> tell(List<Integer> nodes, History next, List<ShardSpec> shards) {
     String question =
         LOST + HexFormat.of().formatHex(endWith(shards, next.writeTo(new Output(16))));
-    Map<Integer, Boolean> taken = askEach(nodes, question, SAVE_MILLIS, Input::bool);
+    Map<Integer, Boolean> taken =
+        askEach(nodes, id -> node.peerQueries.ask(id, question, SAVE_MILLIS), Input::bool);
     return nodes.stream().filter(id -> taken.getOrDefault(id, false)).toList();
   }
 
   /** Gives the answers that come in time, by node. */
   private <T> SortedMap<Integer, T> askEach(
-      List<Integer> nodes, String question, int millis, Function<Input, T> reader) {
-    var asked = nodes.stream().map(id -> node.peerQueries.ask(id, question, millis)).toList();
+      List<Integer> nodes,
+      IntFunction<CompletableFuture<Optional<byte[]>>> ask,
+      Function<Input, T> reader) {
+    var asked = nodes.stream().map(ask::apply).toList();
     SortedMap<Integer, T> answers = new TreeMap<>();
     for (int i = 0; i < nodes.size(); i++) {
       int id = nodes.get(i);

@@ -7,6 +7,7 @@ import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import dev.skald.node.setup.NodeSetup;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
@@ -23,6 +24,9 @@ import tools.jackson.databind.JsonNode;
       AssumeLostCommand.RISK
     })
 public final class AssumeLostCommand extends ClusterCommand {
+  /** The node first asks the others, and a silent one twice. */
+  private static final Duration INQUIRY = Duration.ofSeconds(6);
+
   static final String RISK =
       "This can lose acknowledged writes. Shards that are waiting for this node will restart from"
           + " their other disks. If one of those is an old copy, or is empty, whatever only the"
@@ -52,7 +56,8 @@ public final class AssumeLostCommand extends ClusterCommand {
         throw new Refused(node + " still answers this machine, so it is not lost");
       }
     }
-    JsonNode answer = cluster.send(HttpCall.of("POST", "v1", "admin", "assume-lost", nodes)).join();
+    HttpCall call = HttpCall.of("POST", "v1", "admin", "assume-lost", nodes);
+    JsonNode answer = cluster.send(call.withHold(INQUIRY)).join();
     int depth = answer.path("knownHistory").asInt(0);
     try {
       NodeSetup.noteHistory(connection.nodeFiles(), depth);

@@ -1,5 +1,7 @@
 package dev.skald.node.peer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -21,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class PeerQueries {
   public static final int LOOP = 0;
   public static final int TIMEOUT_MILLIS = 1000;
+  public static final int TRIES = 2;
 
   /** Asks for all that a node says of itself. */
   public static final String VIEW = "view";
@@ -63,6 +66,20 @@ public final class PeerQueries {
           send.accept(node, new Output(64).u8(QUESTION).i64(id).string(question).toBytes());
           loop.after(timeoutMillis, () -> settle(id, Optional.empty()));
         });
+    return answer;
+  }
+
+  /**
+   * Asks a question that is safe to repeat up to {@link #TRIES} times. A frame is dropped when a
+   * dial fails, as it may just after a node has started, so one silence shows little.
+   */
+  public CompletableFuture<Optional<byte[]>> insist(int node, String question, int millisEach) {
+    CompletableFuture<Optional<byte[]>> answer = ask(node, question, millisEach);
+    for (int tries = 1; tries < TRIES; tries++) {
+      answer =
+          answer.thenCompose(
+              last -> last.isPresent() ? completedFuture(last) : ask(node, question, millisEach));
+    }
     return answer;
   }
 
