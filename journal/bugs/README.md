@@ -1026,3 +1026,4 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A filling dropped an ended saga from its indexes](refill-drops-ended-saga.md)
 - [The audit of indexes counted entries after some had expired](index-audit-counts-after-expiry.md)
 - [The test of a cold node's relief depended on who won an election](cold-relief-test-needed-an-election.md)
+- [Three planted bugs were no longer caught](planted-bugs-hidden-by-gaps.md)

@@ -74,7 +74,7 @@ class SuspendedStartTest {
     Network.Trap loss = cluster.network().trap(frame -> frame.to() != frame.from());
     leader.suspend(HOUR);
 
-    assertThatASagaHasItsWholeTime(loss, deafMillis);
+    assertThatItsMisdatedStartIsWithdrawn(loss, deafMillis);
   }
 
   @ParameterizedTest
@@ -84,7 +84,7 @@ class SuspendedStartTest {
     Network.Trap loss = deafenLeader();
     leader.suspend(HOUR);
 
-    assertThatASagaHasItsWholeTime(loss, deafMillis);
+    assertThatItsMisdatedStartIsWithdrawn(loss, deafMillis);
   }
 
   @Test
@@ -249,6 +249,17 @@ class SuspendedStartTest {
     return cluster
         .network()
         .trap(frame -> frame.to() == leader.index() && frame.from() != frame.to());
+  }
+
+  /** A gap would give the saga its time too, but would leave it the old date. */
+  private void assertThatItsMisdatedStartIsWithdrawn(Network.Trap loss, long deafMillis) {
+    long sentAt = cluster.time().trueMillis();
+    assertThatASagaHasItsWholeTime(loss, deafMillis);
+
+    byte[] journal = cluster.ask(leader, Request.journal("order", "o", "", 100)).body();
+    assertThat(Json.tree(journal).path("entries").values())
+        .isNotEmpty()
+        .allMatch(entry -> entry.path("time").asLong() > sentAt - 1000);
   }
 
   private void assertThatASagaHasItsWholeTime(Network.Trap loss, long deafMillis) {
