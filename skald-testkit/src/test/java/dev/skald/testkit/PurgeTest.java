@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Removing an ended saga's input and results. */
 class PurgeTest {
@@ -142,6 +144,31 @@ class PurgeTest {
     ask(stamp("cat"));
     assertThat(ask(purge("cat")).status()).isEqualTo(200);
     assertThat(storedText()).doesNotContain("cat's").contains("bob's input");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andTheirCopiesInTheOtherHalfOfASplit(boolean endBeforeTheSplit) {
+    List<String> ids = List.of("cat", "dan", "eve", "fay", "gus", "hal");
+    ids.forEach(id -> ask(start(id, id + "'s secret")));
+    restartWith(new Settings(Duration.ofSeconds(30), 16 << 20, 64));
+    ids.forEach(id -> ask(note(id)));
+    restartWith(Settings.DEFAULT);
+    cluster.time().runFor(120_000);
+    if (endBeforeTheSplit) {
+      ids.forEach(id -> ask(stamp(id)));
+    }
+    new Reshaper(cluster).split(cluster.topology().shardOf(0));
+    cluster.time().runFor(10_000);
+    assertThat(cluster.leaders()).hasSize(2);
+
+    for (String id : ids) {
+      assertThat(text(ask(Request.journal("visa", id, "", 100)))).contains("secret");
+      ask(stamp(id));
+      assertThat(ask(purge(id)).status()).isEqualTo(200);
+    }
+
+    assertThat(storedText()).doesNotContain("secret").contains("bob's input");
   }
 
   @Test

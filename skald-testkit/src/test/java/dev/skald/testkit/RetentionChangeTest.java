@@ -20,6 +20,7 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,6 +149,24 @@ class RetentionChangeTest {
     pass(10);
 
     assertThat(numbers("diary", "d")).isEmpty();
+  }
+
+  @Test
+  void neitherHalfOfASplitKeepsABridgeBeyondItsEntry() {
+    call("write");
+    restartWith(5);
+    call("write");
+    new Reshaper(cluster).split(cluster.topology().shardOf(0));
+    pass(20);
+    assertThat(numbers("diary", "d")).containsExactly(1);
+
+    pass(300);
+
+    assertThat(cluster.leaders()).hasSize(2);
+    for (int shard : cluster.leaders().keySet()) {
+      assertThat(cluster.node(0).disk().rows(shard).keySet())
+          .noneMatch(key -> key[0] == Table.JOURNAL_BRIDGE.id() || key[0] == Table.REDACTION.id());
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,15 +43,24 @@ public final class Redactor {
 
   /** Has the entries from {@code head} back to the first blanked. */
   public void add(Address owner, Head head) {
-    add(owner, head, 0);
-    for (Head target : journal.bridges.of(owner)) {
-      add(owner, target, 0);
-      journal.bridges.remove(owner, target);
-    }
+    forEachChain(owner, head, newest -> add(owner, newest, 0));
   }
 
   /** The same for one of very many journals. Each block is then rewritten once for them all. */
   public void addInBulk(Address owner, Head head) {
+    forEachChain(owner, head, newest -> addRanked(owner, newest));
+  }
+
+  /** Gives the head and the target of each bridge, and removes the bridges. */
+  private void forEachChain(Address owner, Head head, Consumer<Head> action) {
+    action.accept(head);
+    for (Head target : journal.bridges.of(owner)) {
+      action.accept(target);
+      journal.bridges.remove(owner, target);
+    }
+  }
+
+  private void addRanked(Address owner, Head head) {
     add(owner, head, LAST_RANK - head.batch());
   }
 
@@ -78,7 +88,7 @@ public final class Redactor {
       add(owner, head, Math.min(kept, block.expiry()));
     } else {
       journal.bridges.remove(owner, head);
-      addInBulk(owner, head);
+      addRanked(owner, head);
     }
   }
 
@@ -113,7 +123,7 @@ public final class Redactor {
       if (queue.due(next) == 0) {
         add(owner, journal.blank(head), 0);
       } else if (queue.due(next) <= LAST_RANK) {
-        addInBulk(owner, journal.blank(head));
+        addRanked(owner, journal.blank(head));
       } else {
         review(owner, head);
       }

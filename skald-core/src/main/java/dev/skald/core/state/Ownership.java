@@ -53,6 +53,7 @@ final class Ownership {
     return switch (table) {
       case META,
           JOURNAL,
+          JOURNAL_BRIDGE,
           REDACTION,
           CHANNEL,
           INBOX_MARK,
@@ -89,7 +90,6 @@ final class Ownership {
           INDEX_ENTRY,
           INDEX_TOTAL,
           INDEX_POSTED,
-          JOURNAL_BRIDGE,
           QUARANTINE ->
           Clue.PREFIX;
       case SCHEDULE_TIMER -> Clue.HASHED_TIMER;
