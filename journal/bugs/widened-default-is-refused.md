@@ -14,4 +14,8 @@
 
 **Siblings** (read). A default from the initial state has the same hashes. A record, a list or a map that becomes a `JsonNode` is hashed in another way too.
 
-**Open.**
+**Fix.** Each place in a default's list has a second note, hashed as if that list were a set. It is compared where the other build has a set at that path, and the plain note everywhere else. Dropping positions from all hashes would have been simpler, but would let a build reorder a list in stored values. The cost is one more note for each place and each list around it.
+
+**Not covered.** A default that becomes a `JsonNode` may still be refused, as may one in which two nested sets become lists in one build. Both refusals harm no data, and the sets can widen in two deploys.
+
+**Tests.** `DefaultsTest.aSetMayBecomeAListOfItsMembersWhoseOrderThenCounts` and `aListKeepsItsOrderWhileASetInItWidens`, and the check.

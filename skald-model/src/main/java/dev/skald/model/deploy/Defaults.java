@@ -34,6 +34,10 @@ import tools.jackson.databind.JsonNode;
  * <p>A schema has a note for each place inside each such default: the field's path, the place's
  * path within the field, and a hash of what is there. So a default whose record gains a field is
  * still the same. A zero or an empty value has no note, since that is what a field gets otherwise.
+ *
+ * <p>A list's order counts, and a set has none. Since a set may become a list, each place in a list
+ * has one more note, as if that list were a set. It begins with the list's path, and stands in for
+ * the plain one against a build that has a set there.
  */
 final class Defaults {
   /** Begins a note, and parts its pieces. No path begins with it. */
@@ -46,6 +50,12 @@ final class Defaults {
   private final Map<String, Long> hashes = new TreeMap<>();
 
   private final Set<StoredType> entered = new HashSet<>();
+
+  /** The places of the lists in the default that is being hashed. */
+  private final Set<String> lists = new HashSet<>();
+
+  /** The one of them that is being hashed as a set, or empty. */
+  private String asSet = "";
 
   private Defaults() {}
 
@@ -70,25 +80,58 @@ final class Defaults {
    */
   static SortedSet<String> changed(Version before, Version after, List<Version> stored) {
     SortedSet<String> fields = new TreeSet<>();
-    for (Version build : List.of(before, after)) {
-      for (String note : build.notes) {
-        if (isNote(note) && !(before.notes.contains(note) && after.notes.contains(note))) {
-          String[] pieces = note.split(MARK, -1);
-          String field = pieces[1];
-          String place = field + pieces[2];
-          if (before.at(place) != null
-              && after.at(place) != null
-              && stored.stream().anyMatch(value -> value.mayLack(field))) {
-            fields.add(field);
-          }
+    Set<Note> earlier = before.notesAgainst(after);
+    Set<Note> later = after.notesAgainst(before);
+    for (Set<Note> notes : List.of(earlier, later)) {
+      for (Note note : notes) {
+        if (!(earlier.contains(note) && later.contains(note))
+            && before.at(note.place) != null
+            && after.at(note.place) != null
+            && stored.stream().anyMatch(value -> value.mayLack(note.field))) {
+          fields.add(note.field);
         }
       }
     }
     return fields;
   }
 
+  private record Note(String field, String place, String hash) {}
+
   /** One shape of a whole value, with its build's notes. */
   record Version(Map<String, Shape> shapes, String id, Set<String> notes) {
+    private Set<Note> notesAgainst(Version other) {
+      Set<Note> comparable = new HashSet<>();
+      for (String note : notes) {
+        if (isNote(note)) {
+          String[] pieces = note.split(MARK, -1);
+          String field = pieces[2];
+          String place = field + pieces[3];
+          if (pieces[1].equals(widenedList(other, field, place))) {
+            comparable.add(new Note(field, place, pieces[4]));
+          }
+        }
+      }
+      return comparable;
+    }
+
+    /** The path of the field's list around that place where {@code other} has a set, or empty. */
+    private String widenedList(Version other, String field, String place) {
+      for (int end = field.length();
+          end >= 0 && end < place.length();
+          end = place.indexOf('/', end + 1)) {
+        String path = place.substring(0, end);
+        if (has(Shape.Kind.LIST, path) && other.has(Shape.Kind.SET, path)) {
+          return path;
+        }
+      }
+      return "";
+    }
+
+    private boolean has(Shape.Kind kind, String path) {
+      Shape shape = at(path);
+      return shape != null && shape.kind() == kind;
+    }
+
     private boolean mayLack(String field) {
       int slash = field.lastIndexOf('/');
       String name = field.substring(slash + 1);
@@ -124,7 +167,7 @@ final class Defaults {
           String place = path + "/" + field.name();
           JsonNode there = initial == null ? null : initial.get(field.name());
           JsonNode absent = field.added() == null ? there : treeOf(field.added().getBytes(UTF_8));
-          hash(field.type(), absent, place + MARK, "");
+          hashDefault(field.type(), absent, place + MARK);
           findFields(field.type(), there, place);
         }
       }
@@ -163,6 +206,16 @@ final class Defaults {
     return choice.has(MEMBER) ? choice.get(MEMBER) : choice;
   }
 
+  private void hashDefault(StoredType type, @Nullable JsonNode value, String place) {
+    hash(type, value, place, "");
+    for (String list : List.copyOf(lists)) {
+      asSet = list;
+      hash(type, value, place, "");
+    }
+    asSet = "";
+    lists.clear();
+  }
+
   /** {@code within} tells apart the items and entries that share a place. */
   private void hash(StoredType type, @Nullable JsonNode value, String place, String within) {
     if (value == null || value.isNull()) {
@@ -186,9 +239,13 @@ final class Defaults {
                 (tag, member) -> hash(member, memberOf(value, tag), place + "/" + tag, within));
       }
       case Sequence items -> {
+        boolean ordered = !items.isSet() && !place.equals(asSet);
+        if (ordered) {
+          lists.add(place);
+        }
         for (int i = 0; i < value.size(); i++) {
           add(place, within, "item");
-          hash(items.item(), value.get(i), inside, items.isSet() ? within : within + "/" + i);
+          hash(items.item(), value.get(i), inside, ordered ? within + "/" + i : within);
         }
       }
       case Mapping map when value.isObject() ->
@@ -226,8 +283,11 @@ final class Defaults {
   }
 
   private void add(String place, String within, String text) {
-    byte[] bytes = (within + MARK + text).getBytes(UTF_8);
-    hashes.merge(place, Bytes.hash(bytes, 0, bytes.length), Long::sum);
+    if (asSet.isEmpty() || place.startsWith(asSet + "/")) {
+      byte[] bytes = (within + MARK + text).getBytes(UTF_8);
+      String list = asSet.replace(MARK, "");
+      hashes.merge(list + MARK + place, Bytes.hash(bytes, 0, bytes.length), Long::sum);
+    }
   }
 
   private static JsonNode treeOf(byte[] json) {

@@ -131,6 +131,37 @@ class DefaultsTest {
   }
 
   @Test
+  void aSetMayBecomeAListOfItsMembersWhoseOrderThenCounts() {
+    record AsSet(long balance, @Added("[\"sms\",\"email\"]") Set<String> channels) {}
+    record AsList(long balance, @Added("[\"sms\",\"email\"]") List<String> channels) {}
+    record Initial(long balance, List<String> channels) {}
+    record InitialSet(long balance, Set<String> channels) {}
+    Plain first = new Plain(0);
+    InitialSet set = new InitialSet(0, Set.of("sms", "email"));
+    Initial list = new Initial(0, List.of("sms", "email"));
+
+    assertThat(refusal(first, new AsSet(0, Set.of()), new AsList(0, List.of()))).isEmpty();
+    assertThat(refusal(first, set, list)).isEmpty();
+    assertThat(refusal(first, set, new Initial(0, List.of("sms", "post"))))
+        .contains("at /channels");
+    assertThat(refusal(first, list, new Initial(0, List.of("email", "sms"))))
+        .contains("at /channels");
+  }
+
+  @Test
+  void aListKeepsItsOrderWhileASetInItWidens() {
+    record Sets(long balance, List<Set<String>> rounds) {}
+    record Lists(long balance, List<List<String>> rounds) {}
+    Plain first = new Plain(0);
+    Sets sets = new Sets(0, List.of(Set.of("a", "b"), Set.of("c")));
+
+    assertThat(refusal(first, sets, new Lists(0, List.of(List.of("b", "a"), List.of("c")))))
+        .isEmpty();
+    assertThat(refusal(first, sets, new Lists(0, List.of(List.of("c"), List.of("b", "a")))))
+        .contains("at /rounds");
+  }
+
+  @Test
   void nodesWhoseInitialStatesDifferRunOneBuild() {
     record Tags(Set<String> tags) {}
 
