@@ -14,4 +14,8 @@
 
 **Siblings** (read). So does any build that adds a migration, a nested field or a wider type, and then fails to start for another reason. The same cause lets harm through: one build drops a collection, the next adds it under another name, and neither is compared with the build that stored the entries.
 
-**Open.**
+**Fix.** The comparison is with the build that last ran (`LastRun`). Code that is installed during a stop gets a note, `lib/N/last-run.json`, with that build's number and a stamp of each node's data folder. The note holds while no stamp has changed, and the next installation inherits it. So builds that never ran neither bar a rollback nor hide a rename. A stamp sums the files' times, since the newest time may stay the same after a clock goes back. It costs up to three walks of the data folders in a stopped upgrade.
+
+**Not covered.** A build that wrote anything to a data folder counts as run, even if its node never became ready. If the note or the earlier code is lost, or a copy of the folders has changed their times, the comparison is with the installed build, as before.
+
+**Tests.** `LastRunTest`, and the check.

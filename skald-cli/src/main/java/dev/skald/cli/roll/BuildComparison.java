@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Compares the build that takes over a stopped cluster with the one before. It must read what that
- * has stored, and a running saga has not stored an input or a result that it adds.
+ * Compares the build that takes over a stopped cluster with the one that last ran. It must read
+ * what that has stored, and a running saga has not stored an input or a result that it adds.
  */
 final class BuildComparison {
   /** Earlier builds don't describe their inputs and results. */
@@ -25,7 +25,7 @@ final class BuildComparison {
 
   static void check(ClusterFile before, Manifest next, Duration timeout)
       throws IOException, InterruptedException {
-    ClusterFile.Node node = before.byBuild().getFirst();
+    ClusterFile.Node node = LastRun.nodeOf(before);
     Optional<Path> data = node.loadConfig().map(NodeConfig::data);
     if (data.isEmpty() || !DataFolder.needsFormat(data.get(), FIRST_DESCRIBED_FORMAT)) {
       return;

@@ -13,22 +13,13 @@ import dev.skald.model.deploy.Manifest;
 import dev.skald.model.deploy.UpgradeCheck;
 import dev.skald.node.MissingDeclarations;
 import dev.skald.node.config.ConfigException;
-import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.NodeSetup;
 import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -114,6 +105,9 @@ public final class UpgradeCommand extends RollingCommand {
     } else {
       if (!force) {
         checkWhileStopped(before, after);
+      }
+      if (!resume) {
+        LastRun.noteIn(installed, before);
       }
       say("No node is running, so the new code is not checked against the stored work.");
     }
@@ -292,7 +286,7 @@ public final class UpgradeCommand extends RollingCommand {
       throws IOException, InterruptedException {
     ClusterFile.Node next = after.node(old.name());
     local.stop(List.of(old));
-    FileTime stopped = lastWrite(old);
+    long stopped = LastRun.stampOf(old);
     try {
       local.start(List.of(next), timeout());
     } catch (IOException e) {
@@ -306,7 +300,7 @@ public final class UpgradeCommand extends RollingCommand {
       }
       local.stop(List.of(next));
       boolean last = ClusterFile.read(dir).nodes().equals(after.nodes());
-      if (!lastWrite(next).equals(stopped) && !readsAllOf(next, old, last)) {
+      if (LastRun.stampOf(next) != stopped && !readsAllOf(next, old, last)) {
         say(
             next.name()
                 + " has run the new code and keeps it, since the old may not read what it has stored."
@@ -319,34 +313,6 @@ public final class UpgradeCommand extends RollingCommand {
       throw e;
     }
     say(next.name() + " runs the new code.");
-  }
-
-  /** Call it while the node is stopped. */
-  private static FileTime lastWrite(ClusterFile.Node node) throws IOException {
-    var newest =
-        new SimpleFileVisitor<Path>() {
-          FileTime time = FileTime.fromMillis(0);
-
-          @Override
-          public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
-            return visitFile(folder, attributes);
-          }
-
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            time = Collections.max(List.of(time, attributes.lastModifiedTime()));
-            return FileVisitResult.CONTINUE;
-          }
-
-          // The folder may hold what is not the node's, such as a volume's lost+found.
-          @Override
-          public FileVisitResult visitFileFailed(Path file, IOException unreadable) {
-            return FileVisitResult.CONTINUE;
-          }
-        };
-    Path data = NodeConfig.load(Path.of(node.config())).data();
-    Files.walkFileTree(data, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, newest);
-    return newest.time;
   }
 
   /** Whether {@code reader}'s build is known to read whatever {@code writer}'s stores. */
