@@ -30,8 +30,8 @@ public final class WorkerJson {
   }
 
   /** Whether those differ only in case, hyphens and underscores. */
-  static boolean areAlike(String name, String other) {
-    return letters(name).equalsIgnoreCase(letters(other));
+  static boolean areAlike(String given, String own) {
+    return letters(given).equalsIgnoreCase(letters(own));
   }
 
   private static String letters(String name) {
