@@ -563,6 +563,7 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A restored index counted objects that had been lost](restored-index-counts-lost-objects.md)
 - [A restore to the stated second goes back a whole backup](stated-second-precedes-its-backup.md)
 - [A short suspension reordered a restored second](suspension-reorders-restored-second.md)
+- [`assume-lost` took a node that had just started for silent](assume-lost-misses-started-node.md)
 
 ## Repeats and order
 
