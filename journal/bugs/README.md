@@ -1028,3 +1028,4 @@ before any fix. Each is named for its check in `checks/finds`.
 - [The audit of indexes counted entries after some had expired](index-audit-counts-after-expiry.md)
 - [The test of a cold node's relief depended on who won an election](cold-relief-test-needed-an-election.md)
 - [Three planted bugs were no longer caught](planted-bugs-hidden-by-gaps.md)
+- [A planted bug planted nothing](planted-constant-was-inlined.md)
