@@ -137,6 +137,41 @@ class LastBatchTest {
         });
   }
 
+  /**
+   * The link becomes quick just before the suspension, so echoes take no longer than before and
+   * followers take the batch. That hides more than the 250 ms which every new leader adds.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void orIfASlowLinkHidALongerOne(int copies) {
+    atEachMoment(
+        copies,
+        moment -> {
+          List<Network.Frame> underWay = delayAnswersForAWhile(600);
+          Network.Trap loss =
+              cluster.network().trap(frame -> isFromLeader(frame.to(), frame.from()));
+          Network.Trap silence =
+              cluster.network().trap(frame -> isFromLeader(frame.from(), frame.to()));
+          underWay.forEach(cluster.network()::deliver);
+          time.runFor(5);
+          silence.open();
+          leader.suspend(400);
+          long sentAt = time.trueMillis();
+          leader.submit(List.of(start("o")), answers -> {});
+          time.runFor(5 + moment);
+          leader.crash();
+          leader.setClockError(0);
+          loss.open();
+          time.runFor(3000);
+          leader.start();
+
+          runTo(sentAt + WAIT_MILLIS - 50);
+          assertThat(status("o")).isEqualTo("running");
+          runTo(sentAt + WAIT_MILLIS + 500);
+          assertThat(status("o")).isEqualTo("compensated");
+        });
+  }
+
   /** No process is left that knows when the followers took it. */
   @ParameterizedTest
   @CsvSource({"3,100", "3,240", "3,260", "3,500", "3,990", "5,240", "5,500"})
@@ -173,6 +208,34 @@ class LastBatchTest {
       followers = cluster.nodes().stream().filter(node -> !node.equals(leader)).toList();
       script.accept(2 * moment % 15);
     }
+  }
+
+  /** The delay grows slowly, so that the leader stays. Gives the frames that have not arrived. */
+  private List<Network.Frame> delayAnswersForAWhile(long mostMillis) {
+    Network network = cluster.network();
+    long since = time.trueMillis();
+    List<Network.Frame> underWay = new ArrayList<>();
+    Network.Trap slowness =
+        network.trap(
+            frame -> {
+              if (!isFromLeader(frame.to(), frame.from())) {
+                return false;
+              }
+              underWay.add(frame);
+              time.afterMillis(
+                  Math.min(mostMillis, (time.trueMillis() - since) / 4),
+                  () -> {
+                    if (underWay.remove(frame)) {
+                      network.deliver(frame);
+                    }
+                  });
+              return true;
+            });
+    time.runFor(5000);
+    slowness.open();
+    List<Network.Frame> rest = List.copyOf(underWay);
+    underWay.clear();
+    return rest;
   }
 
   private boolean isFromLeader(int from, int to) {
