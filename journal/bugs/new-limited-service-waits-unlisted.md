@@ -11,3 +11,5 @@
 **Rejected.** Listing them whenever some node lacks the service would also hold those whose server is upgraded, and would keep a deploy that removes the service waiting for ever. An answer from the old node would need a new frame.
 
 **Test.** `NewLimitedServiceTest`.
+
+**Open in part.** On the merged fixes and a busy machine, the check found 12, 13 and 10 of 13 calls listed in three runs. All were sent after the roll. We have not traced it, and guess that a call leaves the list while it asks again.
