@@ -425,6 +425,7 @@ before any fix. Each is named for its check in `checks/finds`.
 - [`turn.now()` went back when a replica returned](restart-steps-turn-time-back.md)
 - [A short suspension and a crash ended waits early](short-suspension-shortens-waits.md)
 - [An outage revived a wait that had run out](standing-time-revives-expired-wait.md)
+- [A suspension of under a second still fails seeds](short-suspension-fails-seeds.md)
 
 ## Backups
 
