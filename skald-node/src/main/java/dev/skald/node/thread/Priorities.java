@@ -22,7 +22,7 @@ public final class Priorities {
 
   private static final int THIS_THREAD = 0;
   private static final int PRIO_PROCESS = 0;
-  private static final int SCHED_IDLE = 5;
+  private static final int SCHED_BATCH = 3;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
   private static final int SCHED_ATTR_BYTES = 48;
   private static final int SCHED_FLAGS_OFFSET = 8;
@@ -52,16 +52,16 @@ public final class Priorities {
   }
 
   /**
-   * Puts RocksDB's compaction threads in the idle class. The scheduler counts a core that runs one
-   * as free. At any nice value it would not, and would queue the loops behind each other. No Java
-   * thread may join them, since every collection would wait until it got a core.
+   * Puts RocksDB's compaction threads in the batch class, where one that wakes waits for its turn
+   * on a busy core. Each keeps a normal thread's share, since writes stop if compaction falls
+   * behind. With any less, another process could starve it while the loops still get their time.
    */
-  public static void compactWhenIdle() {
+  public static void compactAsBatchWork() {
     attempt(
         "Compaction",
         () -> {
           for (int thread : NativeThreads.named("rocksdb:low")) {
-            call("sched_setscheduler", thread, SCHED_IDLE, new int[] {0});
+            call("sched_setscheduler", thread, SCHED_BATCH, new int[] {0});
           }
         });
   }

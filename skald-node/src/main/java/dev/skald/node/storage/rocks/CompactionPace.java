@@ -4,7 +4,7 @@ import org.rocksdb.RateLimiter;
 
 /**
  * Keeps a node's compactions no faster than they need to be. Left alone they run flat out for half
- * a minute at a time, and even in the idle class that slows the loops and the log.
+ * a minute at a time, and that slows the loops and the log.
  */
 public final class CompactionPace implements AutoCloseable {
   /** The sorted runs at which a store starts to compact. */

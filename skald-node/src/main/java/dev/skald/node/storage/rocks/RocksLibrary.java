@@ -43,7 +43,7 @@ public final class RocksLibrary {
     int cores = Runtime.getRuntime().availableProcessors();
     Env.getDefault()
         .setBackgroundThreads(Math.max(RocksSettings.COMPACTIONS_A_STORE, cores / 2), Priority.LOW);
-    Priorities.compactWhenIdle();
+    Priorities.compactAsBatchWork();
     loaded = true;
   }
 

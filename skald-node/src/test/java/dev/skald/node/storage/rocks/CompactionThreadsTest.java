@@ -13,19 +13,25 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CompactionThreadsTest {
   private static final Path THREADS = Path.of("/proc/self/task");
+  private static final int NICENESS = 19;
+  private static final int POLICY = 41;
+  private static final String SCHED_BATCH = "3";
 
   @Test
-  void compactionAloneRunsInTheIdleClass(@TempDir Path scratch) throws IOException {
+  void compactionHasTheShareOfAnyOtherThread(@TempDir Path scratch) throws IOException {
     RocksLibrary.load(scratch);
+    String own = Files.readString(Path.of("/proc/thread-self/stat"));
     List<String> compacting = new ArrayList<>();
     for (String thread : Folders.names(THREADS)) {
       String stat = statOf(thread);
       if (stat.contains("(rocksdb:low)")) {
-        compacting.add(policyIn(stat));
+        compacting.add(field(stat, POLICY) + " " + field(stat, NICENESS));
       }
     }
-    assertThat(compacting).hasSizeGreaterThanOrEqualTo(2).containsOnly("5");
-    assertThat(policyIn(Files.readString(Path.of("/proc/thread-self/stat")))).isNotEqualTo("5");
+    assertThat(compacting)
+        .hasSizeGreaterThanOrEqualTo(2)
+        .containsOnly(SCHED_BATCH + " " + field(own, NICENESS));
+    assertThat(field(own, POLICY)).isNotEqualTo(SCHED_BATCH);
   }
 
   private static String statOf(String thread) {
@@ -36,8 +42,8 @@ class CompactionThreadsTest {
     }
   }
 
-  /** The 41st field, of which the name is the second. */
-  private static String policyIn(String stat) {
-    return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[38];
+  /** Fields count from 1, and the name is the second. */
+  private static String field(String stat, int number) {
+    return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[number - 3];
   }
 }
