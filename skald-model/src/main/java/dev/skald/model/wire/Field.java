@@ -56,6 +56,9 @@ public enum Field {
   /** On a node: what the directory has done about its being too slow for its load. */
   RELIEF(92, Format.V6),
 
+  /** On a node's speed: the hundredths of a loop's time that went to the application's code. */
+  CODE_SHARE(93),
+
   // 100 to 119: backups and recovery.
 
   /** On a shard's account: the cut that its last split came after. */
