@@ -91,3 +91,23 @@ Nine to fifteen simulated hosts took 100 writes a second each, at 25 to 60% of a
 | A trio restarts in turn, and each is three times slower for 12 s | **All three rested, and three shards were split.** A rest outlasts its cause, so the next restart left one host to lead for all. The simulation does not excuse a node's first 20,000 turns, so real nodes need a longer cold spell. Not mended. |
 | Handlers take over 10 ms on the slow trio | Nobody rested, probably since slow code is left out of the load. Not mended. |
 | One of two or three routers stands still for two thirds of the time | It alone shed, all of its hosts within 3 s. Flat out, two even routers shed nothing. |
+
+## A verdict is only a guess
+
+A tester got [sound hosts rested and split](bugs/costly-handler-rests-sound-hosts.md) with one costly handler, and the restart in turn above did the same. We removed all that a verdict did for good, so the splits described above are gone. They were last in 84efea080.
+
+| flat out, with a trio at a third of the speed: share of the former rate | no rest | rest and split | rest only |
+| --- | --- | --- | --- |
+| 48 hosts with a shard each, on `PaperCluster` | 33% | over 88%, with 21 more shards and 24 copies | 50%, with 3 copies |
+| Nine simulated hosts, in `SlowTrioTest` | | over 58% | 50% |
+
+That is the price: a guest's loop leads two shards. It matters only where loops were over half full, and an operator can still split or drain. The shards of a resting node may now move from a leader that has too many at once, where they used to wait for the verdict that split them.
+
+| telling costly work from a slow host | verdict |
+| --- | --- |
+| Count turns by each second of the runtime's own time | With few turns that time is mostly commits, so the host still looks slow. |
+| Give no verdict if handlers take most of the time | A slow trio would never rest under an application whose handlers always do. |
+| The share of its time in which a loop gets no core | It misses a slower processor. |
+| **Add the part of its time that it spends in handlers, beyond the typical node's** | Chosen. A slow host is slow at everything, so its part is the usual one. |
+
+A full loop spends less on commits than the typical one does, so its part is somewhat larger even for the same work. That errs towards no rest. Work that is costly outside the application's code, such as very large values in the log, can still cause a rest.

@@ -4,6 +4,14 @@
 
 **Harm.** One shard got more calls of a 2 ms handler than its loop could run. Within a minute, one to three sound hosts were rested as slow, in 3 runs of 3. Twice, shards were split for good.
 
-**Cause** (read). `NodeSpeed.speed` counts turns, whatever they cost, and `Speeds` compares that with the median. [Slow trios](../slow-trios.md) admits this.
+**Cause** (confirmed). `NodeSpeed.speed` counts turns, whatever they cost, and `Speeds` compared that with the median. When the stand-ins queued too, as any host would, it split their shards, and shards never merge.
 
-**Open.** The check is `checks/finds/costly-handler-rests-sound-hosts`.
+**Fix.** Three rules, which [slow trios](../slow-trios.md#a-verdict-is-only-a-guess) explains with their cost:
+
+- A node reports the time that it spends in the application's code. What it spends there beyond the typical node's part counts as work done at full speed.
+- A rest splits nothing, and a node that leads for a resting one is not split for its load either.
+- Nobody rests while it, or a partner that would lead for it, is down or cold. So a restart also ends a rest.
+
+**Cost.** One more reading of the clock for each run of a plan or a parser. The report is a field of format 7, so a cluster that is rolling still judges by turns alone.
+
+**Tests.** Four cases of `SpeedsTest`, `CostlyWorkTest`, and `checks/finds/costly-handler-rests-sound-hosts`.

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class SlowTrioTest {
   @Test
-  void nineHostsFlatOutLoseLittleMoreThanTheirSlowTrio() {
+  void nineHostsFlatOutRunAtTheRateOfAGuestThatLeadsTwoShards() {
     FlatOut load = new FlatOut(new Site(9, 1, 0, FlatOut.ROUND_TRIP_MICROS), 25, 25);
     load.measure(6000);
     double before = load.measure(2000).rate();
@@ -16,7 +16,8 @@ class SlowTrioTest {
     load.slowATrio();
     load.measure(26_000);
 
-    assertThat(load.measure(3000).rate()).isGreaterThan(0.58 * before);
+    assertThat(load.measure(3000).rate()).isGreaterThan(0.48 * before);
+    assertThat(load.cluster.topology().shards()).hasSize(9);
     assertThat(load.cluster.nodes().stream().filter(node -> node.host().resting()).map(Node::index))
         .containsExactlyInAnyOrder(3, 4, 5);
   }

@@ -1,7 +1,6 @@
 package dev.skald.core.directory;
 
 import dev.skald.core.cluster.NodeSpec;
-import dev.skald.core.cluster.Relief;
 import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import java.util.ArrayList;
@@ -142,14 +141,9 @@ record ClusterState(
         && nodes.get(node).remoteness() < nodes.get(other).remoteness();
   }
 
-  /** How often a shard on these nodes may be halved, for the relief of those that rest. */
-  int halvings(List<Integer> holders) {
-    return holders.stream()
-        .map(node -> nodes.get(node).relief())
-        .filter(Relief::resting)
-        .mapToInt(Relief::halvings)
-        .max()
-        .orElse(0);
+  /** Whether a shard on these nodes has one that rests or is on trial. */
+  boolean isLent(List<Integer> holders) {
+    return holders.stream().anyMatch(node -> nodes.get(node).relief().underWay());
   }
 
   /** Whether the replica of {@code shard} on {@code node} has been silent for too long. */

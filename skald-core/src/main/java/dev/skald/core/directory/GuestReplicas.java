@@ -5,7 +5,6 @@ import dev.skald.core.directory.Draft.Shard;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 
 /**
@@ -14,12 +13,6 @@ import java.util.function.IntToDoubleFunction;
  * copyset, which leads it.
  */
 final class GuestReplicas {
-  /** Shards are halved only for a node that leads more than this multiple of the mean. */
-  static final double OVERLOAD = 1.1;
-
-  /** Shards never merge, and each costs memory and commits of its own. */
-  static final int MOST_HALVINGS = 3;
-
   private final ClusterState state;
   private final Draft draft;
   private final Copysets copysets;
@@ -76,16 +69,5 @@ final class GuestReplicas {
   private long loadInShards(Change offer) {
     int guest = offer.nodes().getFirst();
     return Math.round(Math.max(0, draft.leading(guest) - 1) / offer.shard().weight);
-  }
-
-  /**
-   * The shard to halve, if the node leads too much for resting nodes and even the narrowest of
-   * their shards is wider than their relief allows. {@code usual} is a shard's share at first.
-   */
-  Optional<Shard> toHalve(int node, double usual) {
-    return draft.ledBy(node).stream()
-        .filter(shard -> draft.leading(node) > OVERLOAD && state.halvings(shard.nodes) > 0)
-        .min(Comparator.comparingDouble(shard -> shard.spec.share()))
-        .filter(shard -> shard.spec.share() * (1 << state.halvings(shard.nodes)) > 1.5 * usual);
   }
 }

@@ -134,13 +134,15 @@ final class Leveller {
         List<Integer> next = Draft.replacing(shard.nodes, node, taker);
         if (!copysets.suit(next)) {
           // A shard that is only lent stays within one copy of its own copyset.
-          next = worthWholeShard && !isLent(shard) ? copysets.of(taker) : List.of();
+          next = worthWholeShard && !state.isLent(shard.nodes) ? copysets.of(taker) : List.of();
         }
         if (!next.isEmpty() && Draft.without(next, shard.nodes).stream().allMatch(this::hasRoom)) {
           Change change = draft.bestLed(shard, next);
           if (change.cost() < (best == null ? 0 : best.cost())
               && state.mayLead(change.nodes().getFirst())
-              && (isLent(shard) ? draft.hasRoom(taker, shard) : draft.fits(shard, next))) {
+              && (state.isLent(shard.nodes)
+                  ? draft.hasRoom(taker, shard)
+                  : draft.fits(shard, next))) {
             best = change;
           }
         }
@@ -204,11 +206,11 @@ final class Leveller {
 
   /**
    * Barring a node from leading must copy nothing, so its shards move only to even out the data.
-   * Those of a node that is being relieved move only from a leader, once such have fallen behind.
+   * Those of a node that is being relieved move only from their leaders.
    */
   private boolean isPinned(Shard shard, int from, int to) {
-    if (isLent(shard)) {
-      return state.halvings(shard.nodes) == 0 || shard.nodes.getFirst() != from;
+    if (state.isLent(shard.nodes)) {
+      return shard.nodes.getFirst() != from;
     }
     if (copysets.hosts(to)) {
       return true; // Its own copies will come back.
@@ -223,10 +225,6 @@ final class Leveller {
 
   private boolean isSpare(int node) {
     return copysets.of(node).isEmpty();
-  }
-
-  private boolean isLent(Shard shard) {
-    return shard.nodes.stream().anyMatch(node -> state.nodes().get(node).relief().underWay());
   }
 
   private boolean isShort(int node) {

@@ -393,9 +393,6 @@ final class Plan {
       if (splitting.isEmpty()) {
         int each = Math.max(shardsPerNode, Math.ceilDiv(draft.shards().size(), members.size()));
         steps.add(new Leveller(state, draft, copysets, members, mostReplicas(each))::relieveNext);
-        if (shardsPerNode > 0) {
-          forEach(members, this::splitForRelief);
-        }
         if (!earlierWeights.equals(state.weights())) {
           forEach(members, this::splitIfOverloaded);
         }
@@ -449,13 +446,15 @@ final class Plan {
 
   /**
    * Halves the lightest shard that makes up the excess, so that a later plan can move a part.
-   * Shards never merge, so it takes two weighings that agree, and a node that can't keep up.
+   * Shards never merge, so it takes two weighings that agree, and a node that can't keep up. One
+   * that leads for a resting node has too much only until that rest ends.
    */
   private void splitIfOverloaded(int node) {
     List<Shard> led = draft.ledBy(node);
     double excess = led.stream().mapToDouble(shard -> load(shard.spec)).sum() - Loads.OVERLOAD;
     double before = led.stream().mapToDouble(shard -> earlierWeights.of(shard.spec)).sum();
     if (excess > 0
+        && led.stream().noneMatch(shard -> state.isLent(shard.nodes))
         && before * leaders > Loads.OVERLOAD
         && led.stream().anyMatch(shard -> state.weights().strained(shard.spec))) {
       led.stream()
@@ -465,13 +464,6 @@ final class Plan {
           .reduce((lighter, heavier) -> load(lighter.spec) >= excess ? lighter : heavier)
           .ifPresent(this::split);
     }
-  }
-
-  private void splitForRelief(int node) {
-    guests
-        .toHalve(node, 1.0 / shardsPerNode / members.size())
-        .filter(shard -> shard.movable)
-        .ifPresent(this::split);
   }
 
   private boolean maySplit(Shard shard) {

@@ -23,16 +23,14 @@ import org.slf4j.LoggerFactory;
  * Compares each node with the whole cluster, and decides on its {@link Relief}. A node rests when
  * its work queues and the typical node would run that work much faster. So a slow node that copes
  * is left alone. So is any node while most others can't keep up, since a rest takes capacity away
- * and its copies add work. See journal/slow-trios.md.
+ * and its copies add work. A verdict is a guess, so all that follows from it is undone when the
+ * rest ends. See journal/slow-trios.md.
  *
  * <p>Only the reliefs are stored. A new leader of the directory gathers its evidence afresh.
  */
 final class Speeds {
   /** How long a node must lag, beyond the time in which it keeps up. A pause is over sooner. */
   private static final long EVIDENCE_MILLIS = 3500;
-
-  /** How long the stand-ins must queue before shards are split, which can't be undone. */
-  private static final long BEHIND_MILLIS = 8000;
 
   /** It is enough on trial, and beside a partner that is given a rest. */
   private static final long SUSPICION_MILLIS = 1500;
@@ -48,8 +46,8 @@ final class Speeds {
   /** A rest pays if the node's speed is under this part of the share of nodes that still lead. */
   private static final double WORTH_RESTING = 0.75;
 
-  /** Shards are cut so that the typical node would be no busier than this with a part of one. */
-  private static final double AMPLY_BUSY = 0.75;
+  /** A node that leads more than this multiple of the mean has a reason to be behind. */
+  private static final double OVERLOAD = 1.1;
 
   /** How long a guest must have carried its shards before a lag is taken to be its own fault. */
   private static final long PROOF_MILLIS = 10_000;
@@ -93,6 +91,7 @@ final class Speeds {
   private final Map<Integer, Watch> watches = new TreeMap<>();
   private final long firstRestMillis;
   private double typicalSpeed;
+  private double typicalCodePart;
   private long reviewedAt;
 
   Speeds(Duration firstRest) {
@@ -111,11 +110,22 @@ final class Speeds {
     watch.heardAt = now;
     watch.busy += (pace.load().busy() - watch.busy) / 4;
     watch.queueing += (pace.load().queueing() - watch.queueing) / 4;
-    boolean lags = pace.queues() && pace.speed() < WORTH_RESTING * typicalSpeed;
+    boolean lags = pace.queues() && relativeSpeed(pace) < WORTH_RESTING;
     long credit = led.isEmpty() ? step / IDLE_PARTS : step;
     watch.lagging = Math.clamp(watch.lagging + (lags ? step : -credit), 0, EVIDENCE_MILLIS);
     watch.overworked = led.isEmpty() ? watch.overworked : pace.queues() && !lags;
     watch.carried += lags ? 0 : step;
+  }
+
+  /**
+   * How long the typical node would need for a busy second of this one's work. A slow host is slow
+   * at everything, so a larger part for the application's code shows that its turns are costlier,
+   * and any node would need that time too.
+   */
+  private double relativeSpeed(NodeSpeed pace) {
+    double extra = pace.codePart() - typicalCodePart;
+    double costlier = extra > 0 ? extra / (1 - typicalCodePart) : 0;
+    return typicalSpeed == 0 ? 1 : pace.speed() / typicalSpeed + costlier;
   }
 
   /** The share of its time that the node has lately been busy. */
@@ -138,6 +148,7 @@ final class Speeds {
       LongSupplier time) {
     watches.keySet().removeIf(node -> !state.takes(node));
     typicalSpeed = typical(watch -> watch.pace.speed());
+    typicalCodePart = typical(watch -> watch.pace.codePart());
     countBehind(state, orders, Math.min(now - reviewedAt, LONGEST_STEP_MILLIS));
     reviewedAt = now;
     Review review = new Review(state, copysets);
@@ -147,7 +158,6 @@ final class Speeds {
       watches.forEach(review::excuse);
       if (halfKeepUp()) {
         watches.forEach(review::judge);
-        review.spread();
       }
     }
     return review.changed.values();
@@ -188,7 +198,7 @@ final class Speeds {
         (node, watch) ->
             watch.behind =
                 Math.clamp(
-                    watch.behind + (behind.contains(node) ? step : -step), 0, BEHIND_MILLIS));
+                    watch.behind + (behind.contains(node) ? step : -step), 0, 2 * EVIDENCE_MILLIS));
   }
 
   private final class Review {
@@ -230,7 +240,7 @@ final class Speeds {
             case OVER -> MEMORY_MILLIS;
           };
       if (Math.abs(time.getAsLong() - relief.since()) >= lasts
-          || (relief.resting() && hasCaughtUp(node.id()))) {
+          || (relief.resting() && (hasCaughtUp(node.id()) || !mayRest(node.id())))) {
         set(node.id(), relief.next());
         if (relief.resting()) {
           LOG.info("{} has rested, and leads again on trial.", node.name());
@@ -253,19 +263,40 @@ final class Speeds {
           && partnersOf(node).noneMatch(partner -> reliefOf(partner).underWay());
     }
 
+    /**
+     * Whether the node is up and warm, as is each partner that would lead for it. Otherwise one
+     * host would be left to lead for all. A guest that fails is replaced instead.
+     */
+    private boolean mayRest(int node) {
+      List<Integer> copyset =
+          copysets.stream().filter(set -> set.contains(node)).findAny().orElse(List.of());
+      return isUpAndWarm(node)
+          && partnersOf(node)
+              .filter(partner -> copyset.isEmpty() || copyset.contains(partner))
+              .allMatch(partner -> reliefOf(partner).resting() || isUpAndWarm(partner));
+    }
+
+    /** One that leads nothing would never get warmer than its training has made it. */
+    private boolean isUpAndWarm(int node) {
+      Watch watch = watches.get(node);
+      return state.live().contains(node)
+          && (watch == null
+              || (!watch.pace.training() && (watch.pace.warm() || watch.led.isEmpty())));
+    }
+
     void judge(int node, Watch watch) {
       long needed = reliefOf(node).underWay() ? SUSPICION_MILLIS : EVIDENCE_MILLIS;
       if (watch.lagging >= needed) {
         // A partner that is as slow would only be handed the node's shards.
         Set<Integer> slow = new TreeSet<>(Set.of(node));
         partnersOf(node).filter(this::isSuspect).forEach(slow::add);
-        rest(slow, watch.pace.speed() / typicalSpeed);
+        rest(slow, relativeSpeed(watch.pace));
       } else if (watch.behind >= EVIDENCE_MILLIS
           && watch.led.isEmpty()
           && watch.pace.outpaced()
           && watch.pace.warm()
           && !watch.overworked
-          && leading[node] <= GuestReplicas.OVERLOAD) {
+          && leading[node] <= OVERLOAD) {
         rest(Set.of(node), 0); // Its partners found it slow first, and can't lead for it too.
       }
     }
@@ -306,7 +337,7 @@ final class Speeds {
       double left =
           (double) able.stream().filter(n -> !slow.contains(n) && !reliefOf(n).resting()).count()
               / able.size();
-      if (left < 0.5 || speed >= WORTH_RESTING * left) {
+      if (left < 0.5 || speed >= WORTH_RESTING * left || !slow.stream().allMatch(this::mayRest)) {
         return;
       }
       for (int node : slow) {
@@ -318,42 +349,6 @@ final class Speeds {
           LOG.warn("{}", Overview.reasonFor(changed.getOrDefault(node, state.nodes().get(node))));
         }
       }
-    }
-
-    /**
-     * Lets resting nodes' shards be halved at least once more, if those that should lead them can't
-     * keep up. It aims at parts for which the typical node has room.
-     */
-    void spread() {
-      Set<Integer> resting = new TreeSet<>();
-      watches.forEach(
-          (node, watch) -> {
-            if (watch.behind >= BEHIND_MILLIS && leading[node] > GuestReplicas.OVERLOAD) {
-              watch.behind = 0;
-              state.topology().shardsOn(node).stream()
-                  .filter(shard -> shard.nodes().getFirst().equals(node))
-                  .flatMap(shard -> shard.nodes().stream())
-                  .filter(member -> reliefOf(member).resting())
-                  .forEach(resting::add);
-            }
-          });
-      int before = state.halvings(List.copyOf(resting));
-      if (resting.isEmpty() || before >= GuestReplicas.MOST_HALVINGS) {
-        return;
-      }
-      double room = AMPLY_BUSY / typical(watch -> watch.busy) - 1;
-      int halvings = before + 1;
-      while (halvings < GuestReplicas.MOST_HALVINGS && room * (1 << halvings) < 1) {
-        halvings++;
-      }
-      for (int node : resting) {
-        LOG.warn(
-            "Those that lead for {} can't keep up, and its shards are spread in parts of 1/{}.",
-            state.nodes().get(node).name(),
-            1 << halvings);
-        set(node, reliefOf(node).halvedTo(halvings));
-      }
-      watches.values().forEach(watch -> watch.behind = 0);
     }
   }
 }

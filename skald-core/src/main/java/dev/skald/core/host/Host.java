@@ -394,7 +394,7 @@ public final class Host {
     private final Runnable onInformed;
 
     HeartbeatersOwner(Loop loop, Runnable onInformed) {
-      meter = new PaceMeter(loop);
+      meter = new PaceMeter(env, loop);
       this.onInformed = onInformed;
     }
 
@@ -405,8 +405,7 @@ public final class Host {
 
     @Override
     public NodeSpeed pace() {
-      long[] turns = workers.stream().mapToLong(worker -> worker.shards().turns()).toArray();
-      return meter.read(turns, env.load().now(), health.slow(), env.rejoinPacer().cold());
+      return meter.read(workers.stream().map(Worker::shards).toList(), health.slow());
     }
 
     @Override

@@ -1,38 +1,59 @@
 package dev.skald.core.host;
 
 import dev.skald.core.directory.NodeSpeed;
+import dev.skald.core.environment.Environment;
 import dev.skald.core.port.Loop;
-import dev.skald.core.scheduler.Load;
+import dev.skald.core.shard.ShardRunner;
+import dev.skald.model.wire.Format;
 import java.util.Arrays;
+import java.util.List;
 
 /** Turns the loops' counts into the {@link NodeSpeed} that a heartbeat carries. */
 final class PaceMeter {
   /** Heartbeats may follow each other closely, and a shorter time holds too few turns. */
   private static final long LEAST_MILLIS = 500;
 
-  private final Loop loop;
-  private long[] before = {};
-  private long countedAt;
-  private long rate;
+  /** The highest rate a second, among the loops, at which a total has lately grown. */
+  private static final class Rate {
+    private long[] before = {};
+    long perSecond;
 
-  PaceMeter(Loop loop) {
+    void update(long[] totals, long elapsedMillis) {
+      long[] earlier = Arrays.copyOf(before, totals.length);
+      perSecond = 0;
+      for (int i = 0; i < totals.length; i++) {
+        perSecond = Math.max(perSecond, (totals[i] - earlier[i]) * 1000 / elapsedMillis);
+      }
+      before = totals;
+    }
+  }
+
+  private final Environment env;
+  private final Loop loop;
+  private final Rate turns = new Rate();
+  private final Rate codeNanos = new Rate();
+  private long countedAt;
+
+  PaceMeter(Environment env, Loop loop) {
+    this.env = env;
     this.loop = loop;
     countedAt = loop.millis();
   }
 
-  /** {@code turns} has what each loop has run since it started. */
-  NodeSpeed read(long[] turns, Load load, boolean outpaced, boolean training) {
+  NodeSpeed read(List<ShardRunner> loops, boolean outpaced) {
+    long[] ran = loops.stream().mapToLong(ShardRunner::turns).toArray();
     long elapsed = loop.millis() - countedAt;
     if (elapsed >= LEAST_MILLIS) {
-      long[] earlier = Arrays.copyOf(before, turns.length);
-      rate = 0;
-      for (int i = 0; i < turns.length; i++) {
-        rate = Math.max(rate, (turns[i] - earlier[i]) * 1000 / elapsed);
-      }
-      before = turns;
+      turns.update(ran, elapsed);
+      codeNanos.update(loops.stream().mapToLong(ShardRunner::codeNanos).toArray(), elapsed);
       countedAt += elapsed;
     }
-    boolean warm = Arrays.stream(turns).sum() >= loop.turnsToWarmUp();
-    return new NodeSpeed(load, rate, warm, outpaced, training);
+    return new NodeSpeed(
+        env.load().now(),
+        turns.perSecond,
+        env.clusterMap().agreement().writes(Format.V7) ? codeNanos.perSecond / 1e9 : 0,
+        Arrays.stream(ran).sum() >= loop.turnsToWarmUp(),
+        outpaced,
+        env.rejoinPacer().cold());
   }
 }

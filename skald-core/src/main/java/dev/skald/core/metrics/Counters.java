@@ -42,6 +42,7 @@ public final class Counters {
   private long workBefore;
   private long workTaken;
   private long load;
+  private long codeNanos;
 
   public void add(Count count, long amount) {
     counts[count.ordinal()] += amount;
@@ -90,6 +91,18 @@ public final class Counters {
   public long takeWork() {
     long fresh = work() - workTaken;
     workTaken += fresh;
+    return fresh;
+  }
+
+  /** The application's code has run on the loop for that long. */
+  public void ranCode(long nanos) {
+    codeNanos += nanos;
+  }
+
+  /** How long it has, since this was last called. */
+  public long takeCodeNanos() {
+    long fresh = codeNanos;
+    codeNanos = 0;
     return fresh;
   }
 

@@ -49,6 +49,7 @@ public final class ShardRunner {
   // For other threads, as of the last tick.
   private volatile int leading;
   private volatile long turns;
+  private volatile long codeNanos;
   private volatile boolean handedOver;
   private volatile Map<Integer, Leadership> leaderships = Map.of();
 
@@ -196,11 +197,13 @@ public final class ShardRunner {
     boolean secondEnds = ++ticks % TICKS_PER_SECOND == 0;
     int led = 0;
     long ran = turns;
+    long inCode = codeNanos;
     List<ReplicaHealth> members = new ArrayList<>();
     Map<Integer, Leadership> taking = new TreeMap<>();
     for (ShardSupervisor supervisor : replicas.all()) {
       supervisor.tick(willingness, loopLoad);
       ran += supervisor.takeWork();
+      inCode += supervisor.takeCodeNanos();
       led += supervisor.test(Shard::leads) ? 1 : 0;
       if (supervisor.spec().isOn(env.node())) {
         members.add(supervisor.health());
@@ -222,12 +225,18 @@ public final class ShardRunner {
     handedOver = led == 0 && replicas.owed.isEmpty();
     leaderships = taking;
     turns = ran;
+    codeNanos = inCode;
     return members;
   }
 
   /** The turns that its shards have run, and the sagas that they have started. Any thread. */
   public long turns() {
     return turns;
+  }
+
+  /** How long the application's code has run on this loop. Any thread may ask. */
+  public long codeNanos() {
+    return codeNanos;
   }
 
   private LoopLoad measureBurden() {

@@ -257,6 +257,10 @@ final class ShardSupervisor {
     return counters.takeWork();
   }
 
+  long takeCodeNanos() {
+    return counters.takeCodeNanos();
+  }
+
   void endSecond(long millis) {
     counters.endSecond(millis);
   }

@@ -257,7 +257,7 @@ public final class UserCode {
       // Its return would prove less: an equal message later in the batch may be the fatal one.
       afterCommit.accept(() -> fatalWork.acquit(work));
     }
-    long began = timed ? loop.nanos() : 0;
+    long began = loop.nanos();
     long waited = timed ? loop.waitedForCoreNanos(began - FORGIVEN_NANOS) : 0;
     shardNanos = 0;
     runningCode = name;
@@ -294,6 +294,7 @@ public final class UserCode {
       running = null;
       long ended = loop.nanos();
       slice.note(ended);
+      counters.ranCode(ended - began);
       if (timed) {
         long took = ended - began - shardNanos;
         // Crowded cores make any code look slow, and moving it aside would only crowd them more.

@@ -8,7 +8,9 @@ import dev.skald.core.directory.PaperCluster.Site;
 import dev.skald.core.scheduler.Load;
 import dev.skald.testsupport.Cases;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,10 @@ class SpeedsTest {
     /** The time that a shard's turns take, beside the usual. */
     ToDoubleFunction<ShardSpec> dearness = shard -> 1;
 
+    /** The part of a usual turn's time that goes to the application's code. */
+    double codePart = 0.1;
+
+    final Set<Integer> cold = new HashSet<>();
     boolean warm = true;
 
     Hosts(PaperCluster cluster, double offered) {
@@ -79,10 +85,16 @@ class SpeedsTest {
               double needed = rate * work[node] / speeds[node];
               // Batches shrink to fill spare time.
               Load load = new Load(Math.pow(needed, 0.7), needed > 0.95 ? 1 : 0);
-              return new NodeSpeed(load, (long) turns[node], warm, false, false);
+              double inCode = needed - (1 - codePart) * turns[node] / 1000 / speeds[node];
+              return new NodeSpeed(
+                  load, (long) turns[node], inCode, warm, false, cold.contains(node));
             });
       }
       return sum / seconds;
+    }
+
+    List<Integer> resting() {
+      return relieved().stream().filter(n -> cluster.nodes.get(n).relief().resting()).toList();
     }
 
     List<Integer> relieved() {
@@ -124,17 +136,53 @@ class SpeedsTest {
   }
 
   @Test
-  void flatOutASlowTriosShardsAreSpreadAndItsTrialsCopyNothing() {
+  void flatOutASlowTriosRestSplitsNothingAndItsTrialsCopyNothing() {
     Hosts hosts = new Hosts(48, FLAT_OUT);
     hosts.slowATrio(1 / 3.0);
 
     hosts.run(60);
 
-    assertThat(hosts.rate()).isGreaterThan(0.88);
-    assertThat(hosts.cluster.topology.shards()).hasSize(48 + 21);
-    assertThat(hosts.cluster.copies).isEqualTo(3 + 21);
-    assertThat(hosts.run(3600)).isGreaterThan(0.88);
-    assertThat(hosts.cluster.copies).isEqualTo(3 + 21);
+    assertThat(hosts.rate()).isGreaterThan(0.49);
+    assertThat(hosts.cluster.copies).isEqualTo(3);
+    assertThat(hosts.run(3600)).isGreaterThan(0.49);
+    assertThat(hosts.cluster.copies).isEqualTo(3);
+    assertThat(hosts.cluster.topology.shards()).hasSize(48);
+  }
+
+  @Test
+  void nobodyRestsWhileAPartnerIsDownOrCold() {
+    Hosts hosts = new Hosts(12, 0.4);
+    List<Integer> trio = hosts.slowATrio(1);
+    hosts.speeds[trio.getFirst()] = 0.2;
+
+    hosts.cold.add(trio.get(1));
+    hosts.run(20);
+    assertThat(hosts.relieved()).isEmpty();
+
+    hosts.cold.clear();
+    hosts.run(10);
+    assertThat(hosts.resting()).containsExactly(trio.getFirst());
+
+    hosts.cluster.silent.add(trio.get(2));
+    hosts.run(2);
+    assertThat(hosts.resting()).isEmpty();
+    hosts.run(20);
+    assertThat(hosts.resting()).isEmpty();
+  }
+
+  @Test
+  void aRestartEndsARest() {
+    Hosts hosts = new Hosts(12, 0.4);
+    int slow = hosts.slowATrio(1).getFirst();
+    hosts.speeds[slow] = 0.2;
+    hosts.run(10);
+    assertThat(hosts.resting()).containsExactly(slow);
+
+    hosts.speeds[slow] = 1;
+    hosts.cold.add(slow);
+    hosts.run(2);
+
+    assertThat(hosts.resting()).isEmpty();
   }
 
   @Test
@@ -145,7 +193,7 @@ class SpeedsTest {
     hosts.run(60);
 
     assertThat(hosts.relieved()).hasSize(2);
-    assertThat(hosts.rate()).isGreaterThan(0.88);
+    assertThat(hosts.rate()).isGreaterThan(0.49);
   }
 
   @Test
@@ -178,6 +226,7 @@ class SpeedsTest {
               new NodeSpeed(
                   new Load(0.95, trio.contains(node) ? 1 : 0.3),
                   (long) (1000 * hosts.speeds[node]),
+                  0,
                   true,
                   false,
                   false));
@@ -273,15 +322,20 @@ class SpeedsTest {
   }
 
   @Test
-  void aShardWithDearTurnsIsNotPassedFromHostToHost() {
-    Hosts hosts = new Hosts(48, 0.5);
-    int key = hosts.cluster.topology.shards().get(7).id();
-    hosts.dearness = shard -> shard.holds(key) ? 1 + 5 / (48 * shard.share()) : 1;
+  void aShardWithCostlyHandlersRestsNobody() {
+    for (double codePart : new double[] {0.05, 0.3, 0.8}) {
+      for (double times : new double[] {1.5, 5, 100}) {
+        Hosts hosts = new Hosts(48, 0.5);
+        hosts.codePart = codePart;
+        int key = hosts.cluster.topology.shards().get(7).id();
+        hosts.dearness = shard -> shard.holds(key) ? 1 + times / (48 * shard.share()) : 1;
 
-    hosts.run(1200);
+        hosts.run(60);
 
-    assertThat(hosts.relieved()).hasSizeLessThan(4);
-    assertThat(hosts.cluster.copies).isLessThan(25);
+        assertThat(hosts.relieved()).isEmpty();
+        assertThat(hosts.cluster.orders).isZero();
+      }
+    }
   }
 
   @Test
