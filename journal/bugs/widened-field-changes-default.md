@@ -1,17 +1,17 @@
-# A default may go from zero to none, which changes stored objects
+# An added number that became optional lost its default of 0
 
-**Found by** an independent tester (a model). It is a sibling of [new-initial-state-changes-stored-objects](new-initial-state-changes-stored-objects.md).
+**Found by** an independent tester (a model).
 
-**Harm.** Two stored wallets showed an overdraft of 0. After a deploy that the check passed, the one that had had no turn showed none, which its handler takes for no limit. It then paid out 1,000 cents from a balance of 5, while the other refused.
+**How it showed.** A deploy added an overdraft of 0, and the next made it optional and empty in the initial state. `skald upgrade` took both. A wallet that had had no turn since then had no limit.
 
-**Promise.** `docs/upgrades.md` says that the command refuses a build that "changes the value that stored records get for an added field".
+**Cause.** The notes of [a build's defaults](../check-and-reader.md#defaults) left out both zero and null, to keep manifests small.
 
-**Trigger.** One deploy adds `long overdraft`, which is 0 in the initial state. A later one makes it an `Optional<Long>`, which is empty there.
+**Siblings,** all confirmed by tests. A field with no stated default takes its type's, so these changed stored values too: a message's `long` that becomes an `Optional` or a `BigDecimal`, a list that becomes an optional list, and a field that the JSON of an `@Added` leaves out.
 
-**Seen** in 2 runs of 2. With `Optional.of(0L)` it passes. The check is `checks/finds/widened-field-changes-default`.
+**Fix.** A null has a note. For a field whose default is only its type's, the two builds' shapes say whether that is null, and the check walks them where they differ.
 
-**Cause** (read). `Defaults` makes no note for a null, nor for 0, false, an empty string or an empty container, so it takes them for one value. [The design](../check-and-reader.md) says so, but the manual does not.
+**Rejected.** A note for every such field would put a line in the manifest for each path to each field of each message, and their number can grow exponentially with the depth.
 
-**Siblings** (read). The opposite change, from null to 0 or false. A stored step's added `int` that becomes optional gives its undo null in place of 0. An added list that becomes `@Nullable` reads as null in place of empty. The last two need no change of any initial state.
+**Cost.** One note for each null in an initial state or an `@Added`. Nothing on a request's path.
 
-**Open.**
+**Tests.** `DefaultsTest.aZeroMayNotBecomeNone` and the two after it.

@@ -20,12 +20,15 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.NullNode;
 
 /**
  * What a build gives to the fields that a stored value lacks. It does so at every read, so a build
@@ -33,7 +36,8 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>A schema has a note for each place inside each such default: the field's path, the place's
  * path within the field, and a hash of what is there. So a default whose record gains a field is
- * still the same. A zero or an empty value has no note, since that is what a field gets otherwise.
+ * still the same. A zero or an empty value has no note, and a null has one. Where only its type
+ * gives a field its default, the shapes say whether that is null.
  *
  * <p>A list's order counts, and a set has none. Since a set may become a list, each place in a list
  * has one more note, as if that list were a set. It begins with the list's path, and stands in for
@@ -44,6 +48,7 @@ final class Defaults {
   private static final String MARK = "\t";
 
   private static final String TAG = "@type";
+  private static final String NULL = "null";
   private static final String MEMBER = "@value";
 
   /** Sums, since a set's members come in no fixed order. */
@@ -65,8 +70,7 @@ final class Defaults {
         codec.initial() == null ? null : treeOf(Stored.json(codec.write(codec.initial())));
     defaults.findFields(codec.model(), initial, "");
     List<String> notes = new ArrayList<>();
-    defaults.hashes.forEach(
-        (place, hash) -> notes.add(MARK + place + MARK + HexFormat.of().toHexDigits(hash)));
+    defaults.hashes.forEach((place, hash) -> notes.add(MARK + place + MARK + hex(hash)));
     return notes;
   }
 
@@ -82,6 +86,15 @@ final class Defaults {
     SortedSet<String> fields = new TreeSet<>();
     Set<Note> earlier = before.notesAgainst(after);
     Set<Note> later = after.notesAgainst(before);
+    Set<String> suspects = new HashSet<>();
+    Stream.concat(earlier.stream(), later.stream()).forEach(note -> suspects.add(note.field));
+    for (Version value : stored) {
+      findRetyped(List.of(before, after, value), "", new HashSet<>(), suspects);
+    }
+    for (String field : suspects) {
+      before.impliedNull(field).ifPresent(earlier::add);
+      after.impliedNull(field).ifPresent(later::add);
+    }
     for (Set<Note> notes : List.of(earlier, later)) {
       for (Note note : notes) {
         if (!(earlier.contains(note) && later.contains(note))
@@ -93,6 +106,32 @@ final class Defaults {
       }
     }
     return fields;
+  }
+
+  /** Adds the fields under that path whose shapes differ in the first two of the versions. */
+  private static void findRetyped(
+      List<Version> versions, String path, Set<List<?>> visited, Set<String> fields) {
+    List<@Nullable Shape> shapes = new ArrayList<>();
+    versions.forEach(version -> shapes.add(version.at(path)));
+    Shape before = shapes.get(0);
+    Shape after = shapes.get(1);
+    boolean inInitial = versions.stream().anyMatch(version -> version.notes.contains(path));
+    if (before == null || after == null || shapes.get(2) == null) {
+      return;
+    } else if (!visited.add(List.of(shapes, inInitial ? path : ""))) {
+      return;
+    }
+    before
+        .parts()
+        .forEach(
+            (name, id) -> {
+              if (!id.equals(after.parts().getOrDefault(name, id))) {
+                if (before.isRecord()) {
+                  fields.add(path + "/" + name);
+                }
+                findRetyped(versions, path + "/" + name, visited, fields);
+              }
+            });
   }
 
   private record Note(String field, String place, String hash) {}
@@ -125,6 +164,21 @@ final class Defaults {
         }
       }
       return "";
+    }
+
+    /** The note of a field that has no default but its type's, if that is null. */
+    private Optional<Note> impliedNull(String field) {
+      int slash = field.lastIndexOf('/');
+      String name = field.substring(slash + 1);
+      Shape record = at(field.substring(0, slash));
+      Shape value = record == null ? null : shapes.get(record.parts().getOrDefault(name, ""));
+      boolean isNull =
+          record != null
+              && value != null
+              && !record.names().contains(name)
+              && !notes.contains(field.substring(0, slash))
+              && (!value.hasZero() || record.names().contains(Shape.NOT_EMPTY + name));
+      return isNull ? Optional.of(new Note(field, field, hex(hashOf("", NULL)))) : Optional.empty();
     }
 
     private boolean has(Shape.Kind kind, String path) {
@@ -218,7 +272,10 @@ final class Defaults {
 
   /** {@code within} tells apart the items and entries that share a place. */
   private void hash(StoredType type, @Nullable JsonNode value, String place, String within) {
-    if (value == null || value.isNull()) {
+    if (value == null) {
+      return;
+    } else if (value.isNull()) {
+      add(place, within, NULL);
       return;
     }
     String inside = place + "/" + Shape.ITEM;
@@ -228,7 +285,7 @@ final class Defaults {
       case Struct struct -> {
         add(place, within, "{}");
         for (Field field : struct.fields()) {
-          hash(field.type(), value.get(field.name()), place + "/" + field.name(), within);
+          hash(field.type(), valueOf(field, value), place + "/" + field.name(), within);
         }
       }
       case Choice choice -> {
@@ -265,6 +322,16 @@ final class Defaults {
     }
   }
 
+  /** The JSON of an {@code @Added} may itself lack a field. */
+  private static @Nullable JsonNode valueOf(Field field, JsonNode record) {
+    if (record.has(field.name())) {
+      return record.get(field.name());
+    } else if (field.added() != null) {
+      return treeOf(field.added().getBytes(UTF_8));
+    }
+    return ShapeGraph.hasZero(field) ? null : NullNode.getInstance();
+  }
+
   private void hashJson(JsonNode value, String place, String within) {
     if (value.isContainer()) {
       add(place, within, value.isArray() ? "[]" : "{}");
@@ -284,10 +351,18 @@ final class Defaults {
 
   private void add(String place, String within, String text) {
     if (asSet.isEmpty() || place.startsWith(asSet + "/")) {
-      byte[] bytes = (within + MARK + text).getBytes(UTF_8);
       String list = asSet.replace(MARK, "");
-      hashes.merge(list + MARK + place, Bytes.hash(bytes, 0, bytes.length), Long::sum);
+      hashes.merge(list + MARK + place, hashOf(within, text), Long::sum);
     }
+  }
+
+  private static long hashOf(String within, String text) {
+    byte[] bytes = (within + MARK + text).getBytes(UTF_8);
+    return Bytes.hash(bytes, 0, bytes.length);
+  }
+
+  private static String hex(long hash) {
+    return HexFormat.of().toHexDigits(hash);
   }
 
   private static JsonNode treeOf(byte[] json) {

@@ -362,7 +362,7 @@ public record Schema(
                     .toList();
             add(
                 reasons,
-                "It changes what stored values get for an added field of %s at %s. Give that field its former value with @Added.",
+                "It changes what stored values get for an added field of %s at %s. Give that field its former value with @Added, or add a migration.",
                 what,
                 Defaults.changed(
                     running.version(what, version), build.version(what, version), stored));

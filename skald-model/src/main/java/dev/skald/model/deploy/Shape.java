@@ -69,6 +69,13 @@ public record Shape(
     };
   }
 
+  /** Whether an absent field of this shape is zero or empty, rather than null. */
+  boolean hasZero() {
+    return kind != Kind.MAYBE
+        && !names.contains(CONVERTED)
+        && (mayBeEmpty(kind, type) || type.equals("String") || ShapeChange.isPrimitive(type));
+  }
+
   boolean isRecord() {
     return kind == Kind.RECORD || kind == Kind.OPEN_RECORD;
   }

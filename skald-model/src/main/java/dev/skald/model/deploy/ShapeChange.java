@@ -295,6 +295,10 @@ final class ShapeChange {
     };
   }
 
+  static boolean isPrimitive(String type) {
+    return BOXES.containsKey(type);
+  }
+
   private static boolean widens(String from, String to) {
     return WIDENINGS.stream()
         .anyMatch(chain -> chain.contains(from) && chain.indexOf(from) < chain.indexOf(to));

@@ -1,6 +1,7 @@
 package dev.skald.model.deploy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.skald.model.deploy.Shape.Kind;
 import dev.skald.model.value.KotlinRecords;
@@ -53,6 +54,15 @@ final class ShapeGraph {
   static String add(@Nullable StoredType type, Map<String, Shape> shapes) {
     ShapeGraph graph = new ShapeGraph(shapes);
     return graph.file(type == null ? new Node() : graph.nodeOf(type));
+  }
+
+  /** As {@link Shape#hasZero}. */
+  static boolean hasZero(Field field) {
+    Map<String, Shape> shapes = new HashMap<>();
+    String id = add(field.type(), shapes);
+    return !field.nullable()
+        && !(field.type() instanceof Converted)
+        && requireNonNull(shapes.get(id)).hasZero();
   }
 
   /** The same for an enum with those constants. */

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A stored value gets the same for a field that it lacks under every build that is accepted. */
@@ -168,5 +169,54 @@ class DefaultsTest {
     assertThat(of(new Plain(1)).identity()).isEqualTo(of(new Plain(2)).identity());
     assertThat(of(new Tags(new LinkedHashSet<>(List.of("a", "b")))))
         .isEqualTo(of(new Tags(new LinkedHashSet<>(List.of("b", "a")))));
+  }
+
+  @Test
+  void aZeroMayNotBecomeNone() {
+    record Maybe(long balance, Optional<Long> bonus) {}
+    record Boxed(long balance, @Nullable Long bonus) {}
+    Plain first = new Plain(0);
+    Bonus zero = new Bonus(0, 0);
+    Maybe none = new Maybe(0, Optional.empty());
+    Maybe some = new Maybe(0, Optional.of(0L));
+
+    assertThat(refusal(first, zero, none)).contains("at /bonus");
+    assertThat(refusal(first, zero, new Boxed(0, null))).contains("at /bonus");
+    assertThat(refusal(first, none, some)).contains("at /bonus");
+    assertThat(refusal(first, zero, some)).isEmpty();
+    assertThat(refusal(zero, none)).isEmpty();
+  }
+
+  @Test
+  void norMayOneThatTheFieldsTypeImplies() {
+    record Maybe(long balance, Optional<Long> bonus) {}
+    record Decimal(long balance, BigDecimal bonus) {}
+    record KeptDecimal(long balance, @Added("0") BigDecimal bonus) {}
+    record Boxed(long balance, Long bonus) {}
+    record Tags(long balance, List<String> tags) {}
+    record MaybeTags(long balance, Optional<List<String>> tags) {}
+    record First(List<Plain> lines) {}
+    record Second(List<Tags> lines) {}
+    record Third(List<MaybeTags> lines) {}
+    App first = taking(Plain.class);
+    App zero = taking(Bonus.class);
+
+    assertThat(refusal(first, zero, taking(Maybe.class))).contains("at /bonus");
+    assertThat(refusal(first, zero, taking(Decimal.class))).contains("at /bonus");
+    assertThat(refusal(first, zero, taking(KeptDecimal.class))).isEmpty();
+    assertThat(refusal(first, taking(Boxed.class), taking(Maybe.class))).isEmpty();
+    assertThat(refusal(zero, taking(Maybe.class))).isEmpty();
+    assertThat(refusal(new First(List.of()), new Second(List.of()), new Third(List.of())))
+        .contains("at /lines/*/tags");
+  }
+
+  @Test
+  void norOneInsideADefault() {
+    record Maybe(long balance, Optional<Long> bonus) {}
+    record Terms(long balance, @Added("{}") Bonus terms) {}
+    record MaybeTerms(long balance, @Added("{}") Maybe terms) {}
+
+    assertThat(refusal(taking(Plain.class), taking(Terms.class), taking(MaybeTerms.class)))
+        .contains("at /terms");
   }
 }
