@@ -117,10 +117,8 @@ final class StrictRecordReader extends StdDeserializer<Object> {
       }
     }
     for (int i = 0; i < values.length; i++) {
-      for (String other : given[i] ? List.<String>of() : others) {
-        if (WorkerJson.areAlike(other, fields[i].name)) {
-          throw unknown(other, parser);
-        }
+      if (!given[i]) {
+        Misspellings.refuse(type, fields[i].name, others, parser);
       }
       if (values[i] == null) {
         if (!fields[i].optional) {

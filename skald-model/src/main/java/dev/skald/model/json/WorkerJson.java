@@ -3,17 +3,19 @@ package dev.skald.model.json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 
 /**
  * Reads a worker's result by the rules for a client's body. Workers are deployed first, so it
- * passes over a field that the type lacks, unless that stands in for a plain record's own in
- * another spelling.
+ * passes over a field that the type lacks, unless that stands in for a record's own in another
+ * spelling.
  */
 public final class WorkerJson {
   private static final JsonMapper MAPPER =
       JsonMappers.FROM_CLIENTS
           .rebuild()
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .addModule(new SimpleModule("misspellings").setDeserializerModifier(new Misspellings()))
           .build();
 
   private WorkerJson() {}
@@ -27,14 +29,5 @@ public final class WorkerJson {
       throw new BadJsonException("The result must not be null");
     }
     return value;
-  }
-
-  /** Whether those differ only in case, hyphens and underscores. */
-  static boolean areAlike(String given, String own) {
-    return letters(given).equalsIgnoreCase(letters(own));
-  }
-
-  private static String letters(String name) {
-    return name.replace("_", "").replace("-", "");
   }
 }
