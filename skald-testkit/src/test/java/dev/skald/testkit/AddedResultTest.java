@@ -7,6 +7,7 @@ import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Reply;
+import dev.skald.api.Result;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.api.Step;
@@ -23,8 +24,10 @@ import dev.skald.model.value.UnreadableException;
 import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -243,7 +246,7 @@ class AddedResultTest {
   }
 
   @Test
-  void butItShouldWaitIfItNowNeedsThatStepsResult() {
+  void butItWaitsIfItNowNeedsThatStepsResult() {
     Sim shop = Sim.of(quoting(false));
     SagaRun<?> sale = shop.start(quote(false), "q", "ann");
     shop.advance(Duration.ofSeconds(2));
@@ -254,10 +257,56 @@ class AddedResultTest {
     shop.forceDeploy(build(false, false).saga(quote(true, refusing))).finish();
     shop.advance(Duration.ofMinutes(30));
 
+    assertThat(sale.status()).isEqualTo(SagaRun.Status.RUNNING);
+    assertThat(shop.stalled().toString()).contains("gave no result when it ran");
+
+    shop.forceDeploy(quoting(false)).finish();
+    shop.advance(Duration.ofMinutes(5));
+
+    assertThat(sale.status()).isEqualTo(SagaRun.Status.COMPLETED);
+  }
+
+  @Test
+  void orWouldPassItOn() {
+    assertThat(saleAfter(id -> "paid by " + Objects.requireNonNullElse(id, "nobody")).status())
+        .isEqualTo(SagaRun.Status.RUNNING);
+  }
+
+  /** The sale of a build whose charge has a result, of which it makes its own. */
+  private static SagaRun<String> saleAfter(Function<String, String> receipt) {
+    Saga<String, String> next =
+        Saga.of(
+            "quote",
+            String.class,
+            plan -> {
+              plan.deadline(Duration.ofDays(1));
+              Result<String> paid =
+                  plan.<String>step(
+                      "charge",
+                      (name, done) -> {
+                        throw new IllegalStateException("this build takes no such card");
+                      });
+              plan.awaitSignalOrContinue("review", Boolean.class, Duration.ofMinutes(20));
+              plan.require("paid", (name, done) -> true, "it got null");
+              return paid.map(receipt);
+            });
+    Sim shop = Sim.of(quoting(false));
+    SagaRun<String> sale = shop.start(quote(false), "q", "ann");
+    shop.advance(Duration.ofSeconds(2));
+    shop.forceDeploy(build(false, false).saga(next)).finish();
+    shop.advance(Duration.ofMinutes(30));
+    return sale;
+  }
+
+  @Test
+  void aPlanThatTakesItForAnyObjectShouldWaitToo() {
+    Function<Object, String> any = String::valueOf;
+    SagaRun<String> sale = saleAfter(Function.<String>identity().andThen(any));
+
     OpenBug.expect(
-        "a plan gets null for a result that was never stored",
+        "a plan that never uses a result as its own class gets null for one that was never stored",
         () -> assertThat(sale.status()).isEqualTo(SagaRun.Status.RUNNING),
-        () -> assertThat(sale.status()).isEqualTo(SagaRun.Status.COMPENSATED));
+        () -> assertThat(sale.result(String.class)).isEqualTo("null"));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.skald.core.saga;
 
 import dev.skald.api.Children;
-import dev.skald.api.Progress;
 import dev.skald.api.Result;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.request.Request;
@@ -65,7 +64,7 @@ record ChildPlanner(TurnContext context) {
   }
 
   /** A child's result as its parent's step takes it, or no bytes if that takes none. */
-  byte[] resultFor(ParentLink link, RunningSaga child, SagaModel model, Progress done)
+  byte[] resultFor(ParentLink link, RunningSaga child, SagaModel model, PlanProgress done)
       throws Failure {
     SagaModel parent = context.catalog.saga(link.key().parent().type(), link.version());
     if (parent == null || !parent.runs(link.step(), model)) {
@@ -76,7 +75,7 @@ record ChildPlanner(TurnContext context) {
     if (result == null || codec.type().hasRawClass(Void.class)) {
       return Bytes.EMPTY;
     }
-    byte[] stored = context.user.runFirmly(child.address, () -> codec.toStore(done.get(result)));
+    byte[] stored = context.user.runFirmly(child.address, () -> codec.toStore(done.decide(result)));
     return Failure.checkSize("a child's result", stored, Json.MAX_STEP_RESULT);
   }
 

@@ -8,6 +8,7 @@ import dev.skald.api.Progress;
 import dev.skald.api.Result;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.port.DamagedException;
+import dev.skald.core.usercode.Failure;
 import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.Handler;
@@ -39,6 +40,19 @@ final class PlanProgress implements Progress {
   /** A bit for each step that is known to have no results. A race only costs another look. */
   private BigInteger resultless = BigInteger.ZERO;
 
+  /** Those of them whose functions no longer show whether they should have, and the last's name. */
+  private BigInteger doubted = BigInteger.ZERO;
+
+  private volatile @Nullable String doubtedStep;
+
+  /** What such a step's result reads as. */
+  private @Nullable Object standIn;
+
+  /** Some of a plan's code. */
+  interface Use<T extends @Nullable Object> {
+    T of(PlanProgress done) throws Failure;
+  }
+
   PlanProgress(SagaReader reader, RunningSaga saga, SagaModel model) {
     this(reader, saga, model, saga.stages);
   }
@@ -48,6 +62,53 @@ final class PlanProgress implements Progress {
     this.stages = stages;
     this.saga = saga;
     this.model = model;
+  }
+
+  /**
+   * Runs a plan's code. If that was given null for a result that it may now expect, it is run again
+   * with an instance of {@code Void}. Code that expects no result comes to the same {@code course}.
+   * Other code fails to cast it, or takes another, and then its saga waits.
+   */
+  <T extends @Nullable Object> T decide(Use<T> code, Function<T, ?> course) throws Failure {
+    T outcome;
+    try {
+      outcome = code.of(this);
+    } catch (Failure failure) {
+      requireSameCourse(failure.code(), code, course);
+      throw failure;
+    }
+    if (doubtedStep != null) {
+      requireSameCourse(course.apply(outcome), code, course);
+    }
+    return outcome;
+  }
+
+  private <T extends @Nullable Object> void requireSameCourse(
+      Object taken, Use<T> code, Function<T, ?> course) {
+    String step = doubtedStep;
+    if (step == null) {
+      return;
+    }
+    PlanProgress probe = new PlanProgress(reader, saga, model, stages);
+    probe.standIn = NoResult.INSTANCE;
+    Object other;
+    try {
+      other = course.apply(code.of(probe));
+    } catch (Failure failure) {
+      other = failure.code();
+    } catch (DamagedException passedOn) {
+      throw passedOn;
+    } catch (RuntimeException expectsAResult) {
+      other = expectsAResult;
+    }
+    if (!taken.equals(other)) {
+      throw gainedResult(step, "its plan now uses one");
+    }
+  }
+
+  /** The value of a plan's result. Nothing follows from it, so it has only one course. */
+  @Nullable Object decide(Result<?> result) throws Failure {
+    return this.<@Nullable Object>decide(done -> done.value(result), value -> true);
   }
 
   @Override
@@ -177,28 +238,38 @@ final class PlanProgress implements Progress {
    *
    * <p>A step that gains a result needs another version of its plan. If a deploy has ignored that,
    * the step's function shows it by giving work that has one. Its giving no work shows nothing,
-   * since it may look at the clock.
+   * since it may look at the clock. That is left to {@link #decide}.
    */
   private @Nullable Object noResult(int index) {
     Plan.Entry<Object> step = model.step(index);
-    if (!resultless.testBit(index) && givesWorkWithResults(step)) {
-      throw new UnreadableException(
-          "the step %s gave no result when it ran, and its function now gives work that has one. Make such a change only in another version of the plan"
-              .formatted(step.name()));
+    if (!resultless.testBit(index)) {
+      List<Codec<Object>> results = resultsOfWork(step);
+      if (results.isEmpty()) {
+        doubtedStep = step.name();
+        doubted = doubted.setBit(index);
+      } else if (results.stream().noneMatch(PlanProgress::isVoid)) {
+        throw gainedResult(step.name(), "its function now gives work that has one");
+      }
+      resultless = resultless.setBit(index);
     }
-    resultless = resultless.setBit(index);
-    return step.kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : null;
+    Object none = doubted.testBit(index) ? standIn : null;
+    return step.kind() == Plan.Kind.OPTIONAL ? NoResult.INSTANCE : none;
   }
 
-  private boolean givesWorkWithResults(Plan.Entry<Object> step) {
+  private static UnreadableException gainedResult(String step, String sign) {
+    return new UnreadableException(
+        "the step %s gave no result when it ran, and %s. Make such a change only in another version of the plan"
+            .formatted(step, sign));
+  }
+
+  private List<Codec<Object>> resultsOfWork(Plan.Entry<Object> step) {
     try {
       List<?> all = step.work().apply(reader.inputOf(saga, model), this);
-      return !all.isEmpty()
-          && all.stream().map(this::resultCodecOf).noneMatch(PlanProgress::isVoid);
+      return all.stream().map(this::resultCodecOf).toList();
     } catch (UnreadableException | DamagedException passedOn) {
       throw passedOn;
     } catch (Exception | AssertionError givesNoWork) {
-      return false;
+      return List.of();
     }
   }
 

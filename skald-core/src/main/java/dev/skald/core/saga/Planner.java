@@ -144,7 +144,10 @@ final class Planner {
     return context.user.runFirmly(
         saga.address,
         stageOf(saga),
-        () -> next.wanted().apply(reader.inputOf(saga, model), done, refusal));
+        () ->
+            done.decide(
+                past -> next.wanted().apply(reader.inputOf(saga, model), past, refusal),
+                wanted -> wanted));
   }
 
   /** The work of such a try. */
@@ -156,7 +159,10 @@ final class Planner {
         saga.address,
         stageOf(saga),
         () -> {
-          Object work = next.work().apply(reader.inputOf(saga, model), done, refusal);
+          Object work =
+              done.decide(
+                  past -> next.work().apply(reader.inputOf(saga, model), past, refusal),
+                  Object::getClass);
           Piece piece = piece(model, step, work);
           checkLimits(saga, List.of(piece));
           requireStaying(saga, List.of(piece));
@@ -288,7 +294,10 @@ final class Planner {
     Plan.Entry<Object> entry = model.step(step);
     int first = pieces.size();
     PlanProgress done = new PlanProgress(reader, saga, model);
-    List<?> all = workOf(entry, reader.inputOf(saga, model), done);
+    List<?> all =
+        done.<List<?>>decide(
+            past -> workOf(entry, reader.inputOf(saga, model), past),
+            work -> work.stream().map(Object::getClass).toList());
     if (entry.work() instanceof Children && !all.isEmpty()) {
       pieces.add(children.piece(saga, model, step, all));
       return pieces;
@@ -457,7 +466,7 @@ final class Planner {
     Object value =
         result == null
             ? null
-            : NoResult.hidden(new PlanProgress(reader, saga, model).value(result));
+            : NoResult.hidden(new PlanProgress(reader, saga, model).decide(result));
     return value == null ? SagaResult.NONE : ResultEncoder.encode(reader, saga, value);
   }
 
