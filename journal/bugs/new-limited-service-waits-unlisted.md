@@ -12,4 +12,5 @@
 
 **Test.** `NewLimitedServiceTest`.
 
-**Open in part.** On the merged fixes and a busy machine, the check found 12, 13 and 10 of 13 calls listed in three runs. All were sent after the roll. We have not traced it, and guess that a call leaves the list while it asks again.
+**The first fix listed too slowly.** On a busy machine the check found 10 to 13 of 13 calls listed. We guessed that a call left the list while it asked again, and then that the pacer withheld its turn. Reading the list every second showed that it only grew, by one call every two seconds.
+Calls were listed for one round, and the silence then began anew. A round ends with its time slice or its batch, which on a slow node was after one call. Listing now lasts until no call is due. The test has 100 large calls for each order, of which the first fix had listed 205 of 300.

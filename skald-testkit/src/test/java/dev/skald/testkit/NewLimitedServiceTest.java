@@ -27,8 +27,13 @@ import org.junit.jupiter.api.Test;
 class NewLimitedServiceTest {
   private static final int CUSTOMERS = 12;
 
+  /** So many and so large that listing them takes many batches. */
+  private static final int MAILS_AN_ORDER = 100;
+
+  private static final String TEXT = "x".repeat(20_000);
+
   record Mail(Set<String> sent) {
-    record Send(String to) implements Action<Mail, Void> {
+    record Send(String to, String text) implements Action<Mail, Void> {
       @Override
       public CompletionStage<Void> run(Mail mail, Attempt attempt) {
         mail.sent.add(to);
@@ -53,7 +58,9 @@ class NewLimitedServiceTest {
     record Order() implements Event<New> {
       @Override
       public New apply(New customer, Turn<New> turn) {
-        turn.call(new Mail.Send(turn.key()));
+        for (int i = 0; i < MAILS_AN_ORDER; i++) {
+          turn.call(new Mail.Send(turn.key() + "/" + i, TEXT));
+        }
         return new New(customer.orders + 1);
       }
     }
@@ -73,7 +80,7 @@ class NewLimitedServiceTest {
     Service<Mail> service =
         Service.of("mail", Mail.class, mail)
             .withKeyLifetime(Duration.ofDays(1))
-            .withLimits(100, 10);
+            .withLimits(1000, 100);
     App next = App.named("shop").object("customer", new New(0)).service(service);
     App old = App.named("shop").object("customer", new Old(0));
     Cluster cluster = new Cluster(old, new Layout(3, 1, 6, Settings.DEFAULT), 1, null);
@@ -85,9 +92,9 @@ class NewLimitedServiceTest {
           cluster.node(0),
           Request.invoke("customer", "c" + i, "order", Json.write(new Old.Order()), ""));
       Response state = cluster.ask(cluster.node(0), Request.read("customer", "c" + i));
-      owed += Json.tree(state.body()).findPath("orders").asInt();
+      owed += MAILS_AN_ORDER * Json.tree(state.body()).findPath("orders").asInt();
     }
-    cluster.time().runFor(20_000);
+    cluster.time().runFor(3500);
     int listed = caller.stalled().size();
 
     assertThat(mail.sent.size() + listed).isEqualTo(owed).isPositive();

@@ -128,7 +128,8 @@ final class Permits {
     putBack();
     long now = loop.millis();
     lease.report(claim, newCalls, heldCalls, now);
-    boolean waits = !lacksServer && newCalls + heldCalls > 0 && !lease.isValid(now);
+    // Listing the calls may take many rounds, and lasts until none is due.
+    boolean waits = newCalls + heldCalls > 0 && !lease.isValid(now);
     silentAt = waits ? Math.min(silentAt, now + SILENT_MILLIS) : Long.MAX_VALUE;
     lacksServer = now >= silentAt && context.agreement().lacksService(service);
   }
