@@ -10,6 +10,8 @@
 
 **Cost.** One more round trip between shards for each `orElse`, which was not timed. An event waits while its fallback's shard is down.
 
-**Still open.** A paid saga that was undone sends its fallback as a message, outside the ledger. If its shard then loses the payment, it can take that again.
+**A sibling.** A paid saga that was undone sent its fallback as a plain message, outside the ledger. If its shard then lost the payment, it could take that again. The message now carries the fallback's offer, and the receiver's shard records that as taken in the batch that takes the message. A second such message, from a saga that was undone again, is dropped. That is new in format 7, and costs one row for each fallback that is sent.
 
-**Test.** `WebhookRepeatsTest.aSagaThatHasLostItsVerdictTakesNoEventThatItsFallbackHas`. The simulation's `WebhookLoad` makes the request.
+A second message for the verdict would have left ordinary events' encoding and record alone. But the sender can be lost between two messages, and either order then loses the payment or repeats it. Recording the verdict when the saga takes the signal would drop the resend of a payment that was lost altogether.
+
+**Test.** `WebhookRepeatsTest.aSagaThatHasLostItsVerdictTakesNoEventThatItsFallbackHas` and `norOneThatItHadTakenAndThenSentToItsFallback`. The simulation's `WebhookLoad` makes the request.

@@ -1,9 +1,11 @@
 package dev.skald.core.channel;
 
+import dev.skald.core.request.Offer;
 import dev.skald.core.state.Row;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.catalog.Term;
+import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -58,6 +60,16 @@ public sealed interface Envelope {
               in.bool(),
               in.bytes(),
               epoch);
+      case 34 ->
+          new Event(
+              Address.read(in),
+              Address.read(in),
+              in.name(),
+              in.bytes(),
+              false,
+              Bytes.EMPTY,
+              epoch,
+              Offer.read(in));
       case 1 ->
           new Step(
               Address.read(in),
@@ -157,7 +169,11 @@ public sealed interface Envelope {
     }
   }
 
-  /** An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason. */
+  /**
+   * An event, or a callback whose {@code outcome} is a result or, if {@code refused}, a reason.
+   *
+   * @param offer what its receiver takes with it, if it is a webhook's fallback. Since format 7.
+   */
   record Event(
       Address from,
       Address to,
@@ -165,8 +181,20 @@ public sealed interface Envelope {
       byte[] body,
       boolean refused,
       byte[] outcome,
-      int epoch)
+      int epoch,
+      @Nullable Offer offer)
       implements ForHandler {
+    public Event(
+        Address from,
+        Address to,
+        String handler,
+        byte[] body,
+        boolean refused,
+        byte[] outcome,
+        int epoch) {
+      this(from, to, handler, body, refused, outcome, epoch, null);
+    }
+
     @Override
     public int destination() {
       return to.hash();
@@ -174,11 +202,13 @@ public sealed interface Envelope {
 
     @Override
     public void writeTo(Output out) {
-      to.writeTo(from.writeTo(begin(out, 0, epoch)))
-          .string(handler)
-          .bytes(body)
-          .bool(refused)
-          .bytes(outcome);
+      begin(out, offer == null ? 0 : 34, epoch);
+      to.writeTo(from.writeTo(out)).string(handler).bytes(body);
+      if (offer == null) {
+        out.bool(refused).bytes(outcome);
+      } else {
+        offer.writeTo(out);
+      }
     }
   }
 

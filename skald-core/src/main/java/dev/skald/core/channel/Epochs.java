@@ -27,8 +27,10 @@ final class Epochs {
               var body,
               var refused,
               var outcome,
-              int epoch) ->
-          new Envelope.Event(from, to, handler, body, refused, outcome, change.applyAsInt(epoch));
+              int epoch,
+              var offer) ->
+          new Envelope.Event(
+              from, to, handler, body, refused, outcome, change.applyAsInt(epoch), offer);
       case Envelope.Step(
               var saga,
               var to,

@@ -98,7 +98,7 @@ final class Dispatcher {
       case Envelope.StepReply reply -> sagas.receive(reply);
       case Envelope.Waiting obsolete -> {}
       case Envelope.FreeKey message -> objects.freeKey(message);
-      case Envelope.Event event -> objects.deliver(event);
+      case Envelope.Event event -> deliver(event);
       case Envelope.Undo undo -> objects.undo(undo);
       case Envelope.Start start -> sagas.start(start);
       case Envelope.Signal signal -> sagas.signal(signal);
@@ -329,6 +329,15 @@ final class Dispatcher {
       retry(item);
     }
     return null;
+  }
+
+  private void deliver(Envelope.Event event) {
+    Offer offer = event.offer();
+    if (offer == null) {
+      objects.deliver(event);
+    } else {
+      events.takeFromSaga(event.destination(), offer, () -> objects.deliver(event));
+    }
   }
 
   private void handleAgain(Envelope message) {

@@ -13,8 +13,13 @@ public record Offer(String route, String eventId, int number) {
   /** What a webhook's name follows in a request's caller. No token's name has a colon. */
   public static final String CALLER = "webhook:";
 
-  static Offer read(Input in) {
+  public static Offer read(Input in) {
     return new Offer(in.string(), in.string(), in.varint());
+  }
+
+  /** The offer to the receiver's {@code orElse}. */
+  public Offer next() {
+    return new Offer(route, eventId, number + 1);
   }
 
   public Output writeTo(Output out) {

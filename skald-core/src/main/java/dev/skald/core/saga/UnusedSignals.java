@@ -6,6 +6,7 @@ import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.request.Fallback;
+import dev.skald.core.request.Offer;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.saga.SagaRow.Signal;
@@ -17,6 +18,9 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.deploy.Parts;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.List;
@@ -51,13 +55,16 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
     UNCLEAR
   }
 
-  private record Kept(Fallback fallback, int version, byte[] value) implements Row {
+  private record Kept(Fallback fallback, int version, byte[] value, @Nullable Offer offer)
+      implements Row {
     static Kept read(Input in) {
-      return new Kept(Fallback.read(in), in.varint(), in.bytes());
+      Offer offer = in.fields().get(Field.FALLBACK_OFFER, Offer::read);
+      return new Kept(Fallback.read(in), in.varint(), in.bytes(), offer);
     }
 
     @Override
     public void writeTo(Output out) {
+      out.fields(Fields.NONE.with(Field.FALLBACK_OFFER, offer, (to, made) -> made.writeTo(to)));
       fallback.writeTo(out).varint(version).bytes(value);
     }
   }
@@ -91,7 +98,10 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
     if (fallback == null || signal.use() == Use.SETTLED) {
       return;
     }
-    Kept kept = new Kept(fallback, request.planVersion(), request.body());
+    Offer offer = context.rows.writes(Format.V7) ? request.offer() : null;
+    Kept kept =
+        new Kept(
+            fallback, request.planVersion(), request.body(), offer == null ? null : offer.next());
     if (saga instanceof RunningSaga running) {
       context.rows.put(key(running, signal), kept);
     } else {
@@ -192,7 +202,7 @@ record UnusedSignals(TurnContext context, SagaStore store, Planner planner, Outb
         to == null
             ? forOperator(saga, signal, kept.version, kept.value)
             : new Envelope.Event(
-                from, to, call.handler(), call.body(), false, Bytes.EMPTY, saga.epoch));
+                from, to, call.handler(), call.body(), false, Bytes.EMPTY, saga.epoch, kept.offer));
     set(saga, signal, Use.SETTLED);
   }
 

@@ -110,6 +110,18 @@ public final class EventLedger {
     return response;
   }
 
+  /**
+   * Takes an event that a saga took first, and has passed on to its fallback. The verdict outlives
+   * the saga's own, should its shard lose that.
+   */
+  public void takeFromSaga(int hash, Offer offer, Runnable delivery) {
+    Key key = keyOf(hash, offer);
+    if (context.rows.get(key, Verdict::read) != Verdict.TAKEN) {
+      delivery.run();
+      context.rows.put(key, Verdict.TAKEN);
+    }
+  }
+
   /** A webhook that the asker has not ruled out may be this one under an earlier name. */
   private static List<OfferSequence> possibleOf(
       Request.OpenEvent request, List<OfferSequence> sequences) {

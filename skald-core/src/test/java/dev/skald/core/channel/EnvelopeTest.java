@@ -3,6 +3,7 @@ package dev.skald.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.core.request.Offer;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.SagaModel;
 import dev.skald.model.wire.Input;
@@ -33,6 +34,8 @@ class EnvelopeTest {
           for (Envelope envelope :
               List.of(
                   new Envelope.Event(from, to, "track", body, true, body, 0),
+                  new Envelope.Event(
+                      from, to, "pay", body, false, new byte[0], 9, new Offer("psp", "e", 1)),
                   new Envelope.Step(from, to, key, "debit", body, true, 0),
                   new Envelope.Step(from, to, key, "debit", body, true, 9),
                   new Envelope.Undo(from, to, key, -1),

@@ -23,6 +23,9 @@ public enum Field {
 
   // 20 to 39: sagas.
 
+  /** On the fallback that a saga keeps for a webhook's signal: the offer to that fallback. */
+  FALLBACK_OFFER(20),
+
   // 40 to 59: outside calls.
 
   /** On a call's trail: a hash of the account that its blocking call was made under. */

@@ -147,6 +147,26 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
+  void norOneThatItHadTakenAndThenSentToItsFallback() throws IOException {
+    begin("psp");
+    send(Request.start("sale", "s", Json.write(5), 0));
+    Delivery paid = Delivery.signal(sale(0), "s", "paid", 5L).orElse(add("t1", 5));
+    assertThat(post("psp", paid)).isEqualTo(200);
+    cluster.time().runFor(1000);
+    send(Request.cancel("sale", "s"));
+    cluster.time().runFor(1000);
+    assertThat(cents("t1")).isEqualTo(5);
+    // A shard that had lost all that would take the signal.
+    core = r -> r instanceof Request.Signal ? Response.ok(new byte[0]) : send(r);
+    seen.clear();
+
+    assertThat(post("psp", paid)).isEqualTo(200);
+
+    assertThat(seen).noneMatch(Request.Signal.class::isInstance);
+    assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
   void aRenamedHandlerOrRouteAppliesNoRepeat() throws IOException {
     begin("psp");
     assertThat(post("psp", add("t1", 5))).isEqualTo(200);
