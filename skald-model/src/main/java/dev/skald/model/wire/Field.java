@@ -45,6 +45,9 @@ public enum Field {
   /** On a feed's cursor, with no value: its reader has been offered states. Format 7. */
   FEED_STATES(63),
 
+  /** On a feed's cursor: one more than its shard's era when it was made. */
+  FEED_ERA(64),
+
   // 80 to 99: replication, channels and the directory.
 
   /** On a node, with no value: it is a router. */
