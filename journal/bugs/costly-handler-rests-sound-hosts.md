@@ -12,6 +12,8 @@
 - A rest splits nothing, and a node that leads for a resting one is not split for its load either.
 - Nobody rests while it, or a partner that would lead for it, is down or cold. So a restart also ends a rest.
 
+The first version still failed one real run of two. A shard had just come back to its host, whose one report read 20%, and the last report alone decided whether a rest would pay. That now goes by the host's speed over all the time in which it lagged.
+
 **Cost.** One more reading of the clock for each run of a plan or a parser. The report is a field of format 7, so a cluster that is rolling still judges by turns alone.
 
-**Tests.** Four cases of `SpeedsTest`, `CostlyWorkTest`, and `checks/finds/costly-handler-rests-sound-hosts`.
+**Tests.** Five cases of `SpeedsTest`, `CostlyWorkTest`, and `checks/finds/costly-handler-rests-sound-hosts`.

@@ -69,7 +69,10 @@ final class Speeds {
     /** For how long it has queued its work and been slow, less the time in which it has not. */
     long lagging;
 
-    /** Likewise, for how long the shards that it should lead have queued, whoever led them. */
+    /** Its speed beside the typical node's, over that time. No one report decides on a rest. */
+    double laggingSpeed;
+
+    /** Like {@link #lagging}, for the shards that it should lead, whoever led them. */
     long behind;
 
     /** How long it has kept up since its shards last changed. */
@@ -110,7 +113,11 @@ final class Speeds {
     watch.heardAt = now;
     watch.busy += (pace.load().busy() - watch.busy) / 4;
     watch.queueing += (pace.load().queueing() - watch.queueing) / 4;
-    boolean lags = pace.queues() && relativeSpeed(pace) < WORTH_RESTING;
+    double speed = relativeSpeed(pace);
+    boolean lags = pace.queues() && speed < WORTH_RESTING;
+    if (pace.queues()) {
+      watch.laggingSpeed += (speed - watch.laggingSpeed) / (watch.lagging == 0 ? 1 : 4);
+    }
     long credit = led.isEmpty() ? step / IDLE_PARTS : step;
     watch.lagging = Math.clamp(watch.lagging + (lags ? step : -credit), 0, EVIDENCE_MILLIS);
     watch.overworked = led.isEmpty() ? watch.overworked : pace.queues() && !lags;
@@ -290,7 +297,7 @@ final class Speeds {
         // A partner that is as slow would only be handed the node's shards.
         Set<Integer> slow = new TreeSet<>(Set.of(node));
         partnersOf(node).filter(this::isSuspect).forEach(slow::add);
-        rest(slow, relativeSpeed(watch.pace));
+        rest(slow, watch.laggingSpeed);
       } else if (watch.behind >= EVIDENCE_MILLIS
           && watch.led.isEmpty()
           && watch.pace.outpaced()

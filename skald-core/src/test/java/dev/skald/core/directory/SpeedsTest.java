@@ -171,6 +171,20 @@ class SpeedsTest {
   }
 
   @Test
+  void oneBadReportDoesNotRestAHostThatIsOnlyALittleSlow() {
+    Hosts hosts = new Hosts(6, FLAT_OUT);
+    hosts.slowATrio(0.6);
+    hosts.run(10);
+
+    hosts.slowATrio(0.2);
+    hosts.run(1);
+    hosts.slowATrio(0.6);
+    hosts.run(10);
+
+    assertThat(hosts.relieved()).isEmpty();
+  }
+
+  @Test
   void aRestartEndsARest() {
     Hosts hosts = new Hosts(12, 0.4);
     int slow = hosts.slowATrio(1).getFirst();
