@@ -91,6 +91,12 @@ final class RunningSaga extends SagaRow {
   /** The one branch of a spilled saga that keeps its detail, as the likeliest to be read next. */
   @Nullable Branch lastDetailed;
 
+  /** Where {@link #hasOpenBranchBeside} last found one. */
+  private int openBranch;
+
+  /** A bound on its branches' encoding, which holds while only their states change, or else 0. */
+  private int branchBytes;
+
   /** By how much its last call was too slow, until its next call or wait. It is not stored. */
   int lateMillis;
 
@@ -189,6 +195,21 @@ final class RunningSaga extends SagaRow {
       }
     }
     return true;
+  }
+
+  /**
+   * Of a saga that is being undone, whether that branch's stage has another still to close. Each
+   * search goes on from the last, so all of a stage's replies take one or two passes together.
+   */
+  boolean hasOpenBranchBeside(Branch closed) {
+    for (int left = branches.size(); left > 0; left--) {
+      Branch other = branches.get(openBranch);
+      if (other.stage == closed.stage && other.state() != Branch.State.CLOSED) {
+        return true;
+      }
+      openBranch = (openBranch + 1) % branches.size();
+    }
+    return false;
   }
 
   boolean isInTree() {
@@ -450,6 +471,18 @@ final class RunningSaga extends SagaRow {
       chars += signal.name().length();
       bytes += PART_NUMBER_BYTES + RequestDigest.MAX_BYTES;
     }
+    branchBytes = branchBytes == 0 ? boundOnBranches() : branchBytes;
+    return bytes + branchBytes + MOST_BYTES_A_CHAR * chars;
+  }
+
+  /** Call it when more than the states of its branches may have changed. */
+  void forgetSize() {
+    branchBytes = 0;
+  }
+
+  private int boundOnBranches() {
+    int chars = 0;
+    int bytes = 0;
     for (Branch branch : branches) {
       chars += branch.stall.length();
       bytes += PART_NUMBER_BYTES + branch.target.size();

@@ -107,7 +107,7 @@ final class SagaMachine {
         saga, index, Entry.Verdict.APPLIED, detail == null ? Bytes.EMPTY : detail.result());
     if (saga.status == SagaRow.Status.RUNNING && !wasStalled && !wasDue && !allApplied(saga)) {
       // Nothing else has changed, and looking at every branch for each reply would be quadratic.
-      store.branchApplied(saga);
+      store.branchSettled(saga);
     } else {
       proceed(saga);
     }
@@ -239,13 +239,18 @@ final class SagaMachine {
     if (!branch.state().awaitsUndo()) {
       return; // An undo that was sent again is answered again.
     }
+    boolean wasSound = branch.failures == 0 && branch.stall.isEmpty();
     branch.settle(Branch.State.CLOSED);
     journal.branch(saga, index, Entry.Verdict.UNDONE, Bytes.EMPTY);
     if (branch.kind == Branch.Kind.OBJECT) {
       long millis = Math.max(0, context.now() - saga.phaseAt); // Clocks can step back.
       context.afterEventualCommit(() -> context.observer.undone(branch.target.type(), millis));
     }
-    proceed(saga);
+    if (wasSound && saga.hasOpenBranchBeside(branch)) {
+      store.branchSettled(saga); // As for steps, only the last reply of a stage changes more.
+    } else {
+      proceed(saga);
+    }
   }
 
   void undoFailed(RunningSaga saga, int index, String reason) {

@@ -314,6 +314,7 @@ final class SagaStore {
   private void saveAsRows(RunningSaga saga, long wake) {
     setTimer(saga, wake);
     setListing(saga, saga.stalled(false)); // A stalled call is listed by itself, with its key.
+    saga.forgetSize();
     rows.put(saga.key(), saga);
   }
 
@@ -355,8 +356,8 @@ final class SagaStore {
     }
   }
 
-  /** As {@link #saveProgress}, when one of a stage's branches has been applied. */
-  void branchApplied(RunningSaga saga) {
+  /** As {@link #saveProgress}, when one of a stage's branches has been applied or undone. */
+  void branchSettled(RunningSaga saga) {
     // After a restore, a step that is applied may also hold the saga for an operator.
     if (indexer != null && (indexesSteps || context.restores.ever())) {
       indexer.accept(saga);
