@@ -11,10 +11,18 @@
 **Seen.** Another named token called idle objects 20 times a second. Of those calls, 92 of 421 and 134 of 458 got 429, in two runs. With only 20 events open at a time, the import took as long, and none of 441 calls was refused or took over 0.1 s (one run).
 With events of 5 ms and three shards, a second Java client's calls to idle objects took up to 6.6 s, with its retries (one run).
 
-**Cause,** read. The client packs up to 1,000 calls into a batch. `RequestQueue.drain` runs the first group to its end before any other, which here takes 4 s, and a group that has begun can't lose its place. `tick` meanwhile refuses whatever has waited behind it, whoever sent that. `Admission` does give a heavy object a queue of its own, but only for groups that arrive afterwards, so the refusals add up to 5 to 7 s of the 21 to 23 s.
+**Cause** (confirmed in the simulation). The client packs up to 1,000 calls into a batch. `RequestQueue.drain` runs the first group to its end before any other, which here takes 4 s, and a group that has begun can't lose its place. `tick` meanwhile refuses whatever has waited behind it, whoever sent that. `Admission` does give a heavy object a queue of its own, but only for groups that arrive afterwards, so the refusals add up to 5 to 7 s of the 21 to 23 s.
 
 **Siblings,** read. The Kafka sink sends batches of 1,000 on four lanes whenever it is behind, and so do `callAll` and `call_all`. Reads and sagas' starts wait in the same way.
 
-**Test.** `checks/finds/long-batch-shuts-out-others`.
+**Fix.** Once one group has held the queue of calls for its target delay of 50 ms, the rule for newcomers is applied to those that already wait: batches and heavy objects' calls move to the other queue, in order, and the batch that has begun goes on there. Batches keep going there for as long as it has any work. The scheduler shares the loop between the two.
 
-**Open.**
+| option | verdict |
+| --- | --- |
+| Let small groups pass a long one within the queue | The long one still counts as the queue's delay, so newcomers are refused at the door. |
+| Send every batch to the other queue | A client's short batch would overtake its long one at any load, and be refused for being out of order. |
+| Give each group a slice in turn | Every waiting batch would begin, and one that has begun can't be refused. |
+
+**What is left.** Another sender's batches of over eight calls still wait behind a long one, and a long batch of starts still holds the queue of starts.
+
+**Tests.** In `CostlyWorkTest`, 32% of the other calls were refused beside batches to one object, and 66% beside batches to 500. Now none is. The check is `checks/finds/long-batch-shuts-out-others`.

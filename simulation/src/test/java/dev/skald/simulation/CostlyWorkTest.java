@@ -3,8 +3,15 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.request.Request;
+import dev.skald.core.request.Response;
+import dev.skald.core.request.ResultCode;
 import dev.skald.model.json.Json;
+import dev.skald.simulation.Shop.Period;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Handlers that take milliseconds, and so are too quick to be moved off the loop. */
 class CostlyWorkTest {
@@ -26,5 +33,36 @@ class CostlyWorkTest {
       shop.run(1);
       assertThat(shop.cluster.nodes()).noneMatch(node -> node.host().resting());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void aLongBatchOfThemHoldsUpNoOtherCall(int objects) {
+    Shop shop = shop(3);
+    shop.cluster.network().allowOvertaking();
+    Shop.Stream others =
+        shop.stream(id -> work(shop.keyWhere("idle", shard -> shard == 0), 0, id)).rate(50);
+    shop.run(1);
+    List<String> keys = new ArrayList<>();
+    while (keys.size() < objects) {
+      keys.add(shop.keyWhere("busy", shard -> shard == 0));
+    }
+    List<Response> answers = new ArrayList<>();
+    long from = shop.now();
+    for (int round = 1; round <= 3; round++) {
+      List<Request> batch = new ArrayList<>();
+      for (int i = 0; i < 800; i++) {
+        batch.add(work(keys.get(i % objects), 4000, round + "-" + i));
+      }
+      shop.anyNode().submit(batch, answers::addAll);
+      int due = 800 * round;
+      shop.cluster.time().runUntil(() -> answers.size() == due, 5000);
+    }
+    Period meanwhile = new Period(from, shop.now());
+    shop.run(1);
+
+    assertThat(answers).hasSize(2400).allMatch(answer -> answer.code() == ResultCode.OK);
+    assertThat(others.refusedShare(meanwhile)).as("%s", others).isZero();
+    assertThat(others.p99(meanwhile)).as("%s", others).isLessThan(200);
   }
 }

@@ -33,7 +33,7 @@ final class Admission {
   final RequestQueue calls;
 
   /**
-   * The batches, and the calls to single objects, that have congested {@link #calls}. Other calls
+   * The batches, and the calls to single objects, that have held up {@link #calls}. Other calls
    * then need not wait behind them.
    */
   final RequestQueue heavyCalls;
@@ -101,10 +101,16 @@ final class Admission {
   }
 
   private RequestQueue queueForCalls(List<Request> requests) {
-    if (requests.size() > SMALL_BATCH && (calls.crowded() || heavyCalls.crowded())) {
-      return heavyCalls;
-    }
-    return !heavy.isEmpty() && requests.stream().allMatch(this::isHeavy) ? heavyCalls : calls;
+    boolean batchesApart = calls.crowded() || heavyCalls.crowded() || heavyCalls.hasWork();
+    return (batchesApart && isBatch(requests)) || areHeavy(requests) ? heavyCalls : calls;
+  }
+
+  private static boolean isBatch(List<Request> requests) {
+    return requests.size() > SMALL_BATCH;
+  }
+
+  private boolean areHeavy(List<Request> requests) {
+    return !heavy.isEmpty() && requests.stream().allMatch(this::isHeavy);
   }
 
   private boolean isHeavy(Request request) {
@@ -112,15 +118,23 @@ final class Admission {
   }
 
   void tick(long now) {
-    Address heaviest = calls.takeHeaviest();
-    if ((heaviest != null && heavy.size() < MAX_HEAVY_OBJECTS && heavy.add(heaviest))
-        || heavyCalls.hasWork()) {
+    if (calls.isHeldByOneGroup(now)) {
+      calls.passOn(heavyCalls, requests -> isBatch(requests) || areHeavy(requests));
+    }
+    boolean found = findHeavyObject(calls);
+    found |= findHeavyObject(heavyCalls);
+    if (found || heavyCalls.hasWork()) {
       heavyWaitedAt = now;
     } else if (!heavy.isEmpty() && now - heavyWaitedAt > Congestion.LIMIT_MILLIS) {
       heavy.clear();
     }
     all.forEach(queue -> queue.tick(now));
     charge();
+  }
+
+  private boolean findHeavyObject(RequestQueue queue) {
+    Address heaviest = queue.takeHeaviest();
+    return heaviest != null && heavy.size() < MAX_HEAVY_OBJECTS && heavy.add(heaviest);
   }
 
   int size() {

@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,7 @@ final class RequestQueue {
     Shares.@Nullable Place<Group> place;
     Prefetch rows = Prefetch.NONE;
     int placeInBegun = -1;
+    long begunAt;
     int next;
     int answered;
     long answerBytes;
@@ -116,6 +118,14 @@ final class RequestQueue {
       if (++answered == responses.length) {
         context.afterCommit(this::send);
       }
+    }
+
+    /** It stays with the queue that took it, to be interrupted, even if another runs it. */
+    void begin() {
+      begunAt = context.loop.millis();
+      placeInBegun = begun.size();
+      begun.add(this);
+      leavePlace();
     }
 
     /** From now on, no newcomer can push it out. */
@@ -245,9 +255,35 @@ final class RequestQueue {
 
   private void enqueue(Group group) {
     group.rows = context.prefetch(group.requests, this::listRows);
+    append(group);
+  }
+
+  private void append(Group group) {
     waiting.add(group);
     waitingBytes += group.bytes;
-    waitingRequests += group.requests.size();
+    waitingRequests += group.requests.size() - group.next;
+  }
+
+  /** Whether one group has by itself kept all others waiting for longer than they should. */
+  boolean isHeldByOneGroup(long now) {
+    Group first = waiting.peek();
+    return first != null && first.next > 0 && now - first.begunAt > Congestion.TARGET_MILLIS;
+  }
+
+  /** Gives {@code other} the groups that pass the test, in order, even if one has begun. */
+  void passOn(RequestQueue other, Predicate<List<Request>> test) {
+    for (int left = waiting.size(); left > 0; left--) {
+      Group group = waiting.remove();
+      waitingBytes -= group.bytes;
+      waitingRequests -= group.requests.size() - group.next;
+      if (test.test(group.requests)) {
+        group.leavePlace();
+        group.place = null;
+        other.append(group);
+      } else {
+        append(group);
+      }
+    }
   }
 
   private void givePlace(Group group) {
@@ -342,9 +378,7 @@ final class RequestQueue {
     while (hasWork() && context.hasRoom()) {
       Group group = waiting.element();
       if (group.next == 0) {
-        group.placeInBegun = begun.size();
-        begun.add(group);
-        group.leavePlace();
+        group.begin();
       }
       if (group.next % Rows.READ_AHEAD == 0 && group.requests.size() > 1) {
         int end = Math.min(group.next + Rows.READ_AHEAD, group.requests.size());
