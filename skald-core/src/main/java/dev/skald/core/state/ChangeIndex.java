@@ -238,7 +238,6 @@ final class ChangeIndex {
 
   /** Safe on any thread, once nothing more is added. */
   void forEachInKeyOrder(Store.ChangeVisitor visitor) {
-    // In the order in which they lie, since the slabs are far larger than the cache.
     long[] places = new long[used];
     int count = 0;
     for (int at = 0; at < slots.length; at += 2) {
@@ -246,9 +245,7 @@ final class ChangeIndex {
         places[count++] = slots[at] & PLACE;
       }
     }
-    Arrays.sort(places);
-    visitor.breathe();
-    ChangeSorter.sort(places, this::change);
+    ChangeSorter.sort(places, this::change, visitor::breathe);
     for (int i = 0; i < places.length; i++) {
       if (i % GROUP == 0) {
         touch(places, i, Math.min(i + GROUP, places.length));

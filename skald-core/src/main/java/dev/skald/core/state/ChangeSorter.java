@@ -11,6 +11,7 @@ import java.util.function.LongFunction;
 final class ChangeSorter {
   private static final int BYTES_A_PASS = 5;
   private static final int INDEX_BITS = 24;
+  private static final int CHANGES_A_BREATH = 256;
 
   /** So few that whole keys are quicker. */
   private static final int FEW = 8;
@@ -20,16 +21,23 @@ final class ChangeSorter {
   private final long[] places;
   private final LongFunction<ChangeIndex.Change> changes;
   private final long[] order;
+  private final RadixSort radix;
+  private final Runnable breathe;
 
-  private ChangeSorter(long[] places, LongFunction<ChangeIndex.Change> changes) {
+  private ChangeSorter(long[] places, LongFunction<ChangeIndex.Change> changes, Runnable breathe) {
+    this.breathe = breathe;
+    radix = new RadixSort(places.length, breathe);
     this.places = places;
     this.changes = changes;
     order = new long[places.length];
   }
 
-  /** {@code changes} gives the change that lies at a place. */
-  static void sort(long[] places, LongFunction<ChangeIndex.Change> changes) {
-    new ChangeSorter(places, changes).sort(0, places.length, 0);
+  /** {@code changes} gives the change that lies at a place. It breathes every so often. */
+  static void sort(long[] places, LongFunction<ChangeIndex.Change> changes, Runnable breathe) {
+    ChangeSorter sorter = new ChangeSorter(places, changes, breathe);
+    // Keys are read in the order in which they lie, since the slabs are far larger than the cache.
+    sorter.radix.sort(places, 0, places.length, 0);
+    sorter.sort(0, places.length, 0);
   }
 
   /** Sorts a stretch whose keys agree in their first {@code depth} bytes. */
@@ -43,10 +51,13 @@ final class ChangeSorter {
     }
     long[] unsorted = Arrays.copyOfRange(places, from, to);
     for (int i = 0; i < unsorted.length; i++) {
+      if ((from + i) % CHANGES_A_BREATH == 0) {
+        breathe.run();
+      }
       long digits = digits(changes.apply(unsorted[i]), depth);
-      order[from + i] = (digits << INDEX_BITS | i) ^ Long.MIN_VALUE; // Unsigned.
+      order[from + i] = digits << INDEX_BITS | i;
     }
-    Arrays.sort(order, from, to);
+    radix.sort(order, from, to, INDEX_BITS);
     for (int i = from; i < to; i++) {
       places[i] = unsorted[(int) order[i] & (1 << INDEX_BITS) - 1];
     }

@@ -72,7 +72,7 @@ final class SortedKeys {
               .filter(place -> index.hasRow(index.change(place).key()))
               .toArray();
     }
-    ChangeSorter.sort(run, index::change);
+    ChangeSorter.sort(run, index::change, () -> {});
     runs.add(run);
   }
 

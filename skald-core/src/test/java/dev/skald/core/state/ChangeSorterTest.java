@@ -21,7 +21,7 @@ class ChangeSorterTest {
           Random random = new Random(any.seed());
           byte[] alphabet = {0, 0, 1, (byte) 0x80, (byte) 0xFF};
           TreeSet<Key> keys = new TreeSet<>();
-          for (int i = 0; i < 500; i++) {
+          for (int left = 1 << random.nextInt(14); left > 0; left--) {
             byte[] key = new byte[1 + random.nextInt(90)];
             for (int at = random.nextInt(90); at < key.length; at++) {
               key[at] = alphabet[random.nextInt(alphabet.length)];
@@ -36,7 +36,7 @@ class ChangeSorterTest {
                   .toArray(ChangeIndex.Change[]::new);
 
           long[] places = LongStream.range(0, changes.length).toArray();
-          ChangeSorter.sort(places, place -> changes[(int) place]);
+          ChangeSorter.sort(places, place -> changes[(int) place], () -> {});
 
           assertThat(Arrays.stream(places).mapToObj(place -> changes[(int) place].key()))
               .containsExactlyElementsOf(keys);
