@@ -91,6 +91,31 @@ Two million reminders add about 2.7 GB. So the burst asks for up to 900 MB a sec
 **That is not proved.** We ran the peak without zeroing, with compressed rows, and with no disk. But that machine's host took up to a quarter of its cores away, and none of those runs ended. So we changed nothing.
 They are the next thing to try. If the disk is the cause, segments could go unzeroed while frames are large, since zeroing [gains little then](write-ahead-log.md#how-to-sync).
 
+## Where the time goes in 0.7.0
+
+This is one audited run of 84efea080, sampled by `checks/scale/where`. The machine's other cores were busy, which made each piece of work dearer than above. It was overloaded from its first second.
+The checkouts' p50 was 2.7 s and their p99 17 s, and the last reminder was 18.5 s late. The limit is the 123 core-seconds above, for ten seconds of twelve cores.
+
+| | before the reminders | their first 10 s | once they were overdue |
+| --- | --- | --- | --- |
+| Checkouts ended a second | 24,100 | 24,500 | 11,200 |
+| Reminders fired a second | 0 | 17,000 | 219,000 |
+| HTTP requests a second; of them refused | 62,500; 12,600 | 62,400; 11,300 | 53,200; 32,600 |
+| A saga's mean time, ms, of which about 127 are the provider's | 267 | 291 | 602 |
+| A commit's mean time, ms | 7.9 | 7.0 | 12.9 |
+| Shard loops, cores on all three nodes | 6.12 | 6.42 | 5.60 |
+| Client loops | 2.22 | 2.24 | 2.21 |
+| The log | 0.46 | 0.42 | 0.28 |
+| Checkpoints. No compaction had begun. | 1.31 | 1.76 | 2.42 |
+| Compilers | 1.22 | 0.53 | 0.50 |
+| The collector and the rest | 0.46 | 0.42 | 0.73 |
+| **In all, of 12** | **11.8** | **11.8** | **11.7** |
+| Shard loops waiting for a core, in cores | 2.30 | 2.07 | 2.67 |
+| The disk: MB written a second; a write's mean ms | 465; 0.2 | 573; 0.3 | 572; 0.3 |
+
+**The disk is not the cause.** It wrote at most 614 MB in a second, half of the log's share being zeros, and a write never took over 0.4 ms on average. The loops were blocked in the kernel for under 1% of their time.
+Every core was busy throughout.
+
 ## Cheaper events
 
 Three nodes in one process took batches of 400 events flat out, for 2 million customers with uneven keys. The old and new builds ran at once, on two cores each of a crowded machine, where two runs of one build differed by 2 to 6%.
