@@ -103,6 +103,7 @@ final class SagaRun implements SagaStream.Receiver {
             ? HttpCall.saga("GET", type, id)
             : HttpCall.saga("PUT", type, id)
                 .query("key", key.text())
+                .query("history", transport.history)
                 .query("refuseInvalid", key.refuseInvalid() ? "true" : "")
                 .withBody(body)
                 .within(trace);

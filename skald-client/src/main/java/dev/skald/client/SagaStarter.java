@@ -20,6 +20,14 @@ public final class SagaStarter {
     requests = new Requests(transport, budget);
   }
 
+  /**
+   * Has nodes of any other history refuse this transport's starts with 503. Call it before the
+   * first, since a stream names its history as it opens.
+   */
+  public void tieTo(String history) {
+    transport.history = history;
+  }
+
   /** As {@link AsyncClient#start}, with the input as JSON. */
   public CompletableFuture<SagaStatus> start(String type, String id, byte[] input, StartKey key) {
     return new SagaRun(

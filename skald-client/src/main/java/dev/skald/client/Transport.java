@@ -32,6 +32,10 @@ public final class Transport implements AutoCloseable {
   private final Router router;
   private final FailureDetector detector;
   private final SagaStreams streams;
+
+  /** The only history of the cluster in which sagas may start, or empty for any. */
+  volatile String history = "";
+
   private final ScheduledExecutorService ticker =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("skald-client-timer").factory());
@@ -157,7 +161,8 @@ public final class Transport implements AutoCloseable {
   /** Throws IllegalArgumentException if the token can't be sent. */
   CompletableFuture<WebSocket> openStream(int node, String token, WebSocket.Listener listener) {
     URI base = options.nodes().get(node);
-    String rest = base.toString().substring(base.getScheme().length()) + "/v1/stream";
+    String path = HttpCall.of("GET", "v1", "stream").query("history", history).path();
+    String rest = base.toString().substring(base.getScheme().length()) + path;
     return http.newWebSocketBuilder()
         .header("Authorization", "Bearer " + ClientOptions.checkToken(token))
         .connectTimeout(options.attemptTimeout())

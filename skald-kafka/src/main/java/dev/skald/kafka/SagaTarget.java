@@ -28,7 +28,8 @@ final class SagaTarget implements Target {
   @Override
   public List<Outcome> send(List<Delivery> batch, boolean lastChance)
       throws ExecutionException, InterruptedException {
-    if (!history.ask()) {
+    starter.tieTo(history.own());
+    if (!history.ask()) { // A node of 0.6.0 ignores the history that a start names.
       return Collections.nCopies(
           batch.size(), new Outcome(503, "The node is not known to be in this task's history"));
     }

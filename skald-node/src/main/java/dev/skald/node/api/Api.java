@@ -78,9 +78,9 @@ public final class Api implements Router {
     this.meters = meters;
     Finding finding = new Finding(core, topology);
 
-    routes.add(PUT, "v1/sagas/*/*", START, Kind.START, this::start);
+    routes.add(PUT, "v1/sagas/*/*", START, Kind.START, in -> start(views, in));
     routes.add(POST, "v1/objects/*/*/*", CALL, Kind.CALL, this::call);
-    routes.add(GET, "v1/stream", TOKEN, this::stream);
+    routes.add(GET, "v1/stream", TOKEN, in -> stream(views, in));
     routes.add(POST, "v1/batch", BATCH, Kind.BATCH, in -> batch(views, in));
     routes.add(
         GET,
@@ -170,9 +170,11 @@ public final class Api implements Router {
     meters.answered(status);
   }
 
-  private Action stream(Incoming in) throws Rejection {
+  private Action stream(Views views, Incoming in) throws Rejection {
+    String history = in.parameter("history");
+    SagaStream.Check inHistory = () -> SinkRoutes.requireHistory(views, history);
     return WebSocket.Upgrade.of(
-        in.head, socket -> new SagaStream(socket, in.head, guard, core, meters));
+        in.head, socket -> new SagaStream(socket, in.head, guard, inHistory, core, meters));
   }
 
   private Action timed(Kind kind, Action action) {
@@ -200,16 +202,21 @@ public final class Api implements Router {
             responses -> done.accept(Answer.of(responses.getFirst())));
   }
 
-  private Action start(Incoming in) throws Rejection {
+  private Action start(Views views, Incoming in) throws Rejection {
     Address saga = in.address(2);
     int waitMillis = in.waitMillis();
     String trace = in.trace();
     String key = in.parameter("key");
     boolean refuseInvalid = !key.isEmpty() && in.flag("refuseInvalid");
-    return await(
+    String history = in.parameter("history");
+    Action start = await(
         in,
         body ->
             new Request.Start(saga, body, waitMillis, trace, in.caller.name(), key, refuseInvalid));
+    return (body, done) -> {
+      SinkRoutes.requireHistory(views, history);
+      start.run(body, done);
+    };
   }
 
   private Action call(Incoming in) throws Rejection {

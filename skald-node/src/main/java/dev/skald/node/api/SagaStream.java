@@ -48,19 +48,26 @@ final class SagaStream implements WebSocket.Listener {
       String key,
       boolean refuseInvalid) {}
 
+  /** A condition of the handshake that must still hold at each message. */
+  interface Check {
+    void require() throws Rejection;
+  }
+
   private final WebSocket socket;
   private final BooleanSupplier hurried;
   private final RequestHead handshake;
   private final Guard guard;
+  private final Check history;
   private final Core core;
   private final RequestMeters meters;
 
   SagaStream(
-      WebSocket socket, RequestHead handshake, Guard guard, Core core, RequestMeters meters) {
+      WebSocket socket, RequestHead handshake, Guard guard, Check history, Core core, RequestMeters meters) {
     this.socket = socket;
     hurried = socket::hurried;
     this.handshake = handshake;
     this.guard = guard;
+    this.history = history;
     this.core = core;
     this.meters = meters;
   }
@@ -77,8 +84,9 @@ final class SagaStream implements WebSocket.Listener {
     try {
       // The token may have been withdrawn since the connection opened.
       caller = guard.authenticate(handshake);
-    } catch (Rejection unauthorized) {
-      items.forEach(item -> reject(item, unauthorized.answer(), now));
+      history.require();
+    } catch (Rejection refused) {
+      items.forEach(item -> reject(item, refused.answer(), now));
       return;
     }
     items.forEach(item -> run(item, caller, now));

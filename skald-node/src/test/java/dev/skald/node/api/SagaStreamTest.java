@@ -8,9 +8,12 @@ import static org.awaitility.Awaitility.await;
 import dev.skald.api.App;
 import dev.skald.api.Saga;
 import dev.skald.client.ClientOptions;
+import dev.skald.client.SagaStarter;
 import dev.skald.client.SagaStatus;
 import dev.skald.client.SkaldClient;
 import dev.skald.client.SkaldException;
+import dev.skald.client.StartKey;
+import dev.skald.client.Transport;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -58,6 +61,23 @@ class SagaStreamTest extends ApiFixture {
   @AfterEach
   void disconnect() {
     client.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70_000}) // On the stream, and too large for it.
+  void aStartForAnotherHistoryNeverReachesTheCore(int padding) {
+    ClientOptions options =
+        ClientOptions.of(List.of(URI.create("http://127.0.0.1:" + port)), CLIENT)
+            .withTimeout(Duration.ofSeconds(1));
+    try (Transport transport = new Transport(options)) {
+      SagaStarter starter = new SagaStarter(transport, options);
+      starter.tieTo("an/earlier one");
+      byte[] input = ("true" + " ".repeat(padding)).getBytes(UTF_8);
+
+      assertThatThrownBy(() -> starter.start("echo", "late", input, StartKey.NONE).join())
+          .hasCauseInstanceOf(SkaldException.class);
+    }
+    assertThat(seen).isEmpty();
   }
 
   @Test
