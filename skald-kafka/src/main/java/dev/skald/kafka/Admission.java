@@ -1,14 +1,19 @@
 package dev.skald.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.skald.client.Transport;
-import dev.skald.kafka.SinkNotes.Note;
+import dev.skald.kafka.EarlierDeadLetters.Match;
+import dev.skald.kafka.Loss.Replay;
 import dev.skald.model.wire.SinkMarks.Mark;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a task may take a partition's records. There are two conditions.
- *
- * <p>The sink's settings are those that it last ran with, or {@link SettingsChange} grants them.
- *
- * <p>The cluster is in the history in which the sink began. A later history may lack records whose
- * offsets are committed. There a partition goes on only from an offset that the operator has set,
- * and that every shard has in its {@link SettledMarks}, or else with the operator's leave. Marks
- * alone would not do, since they can't know of a rewind or a new topic in the time that was lost.
+ * Decides whether a task may take a partition's records, and which. The sink's settings must be
+ * those that it last ran with, or {@link SettingsChange} must grant them. The cluster must be in
+ * the history in which the sink began, or {@link Loss} must admit the partition.
  */
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
@@ -31,9 +31,11 @@ final class Admission {
   private static final int FAILURES_A_WARNING = 20;
   private static final int MOST_ERRORS = 5;
 
-  /** Where one assignment of a partition starts. */
+  /** One assignment of a partition. Its other fields are set before {@code admitted}. */
   private static final class Start {
     final long offset;
+    Map<Long, Match> deadLetters = Map.of();
+    long ceiling = Long.MAX_VALUE;
     volatile boolean admitted;
 
     Start(long offset) {
@@ -44,60 +46,26 @@ final class Admission {
   private final SinkConfig config;
   private final SinkNotes notes;
   private final HistoryWatch history;
+  private final Topics topics;
   private final Map<TopicPartition, Start> starts = new ConcurrentHashMap<>();
   private volatile boolean admitsAll;
   private volatile @Nullable String objection;
-
-  /** The history that the sink began in, once its settings have been accepted. */
-  private @Nullable String began;
-
   private volatile Map<String, Mark> floors = Map.of();
 
-  /** The offsets below which the present history has lost nothing, once they have been needed. */
-  private @Nullable Map<String, Long> intact;
+  /** Null until the settings have been accepted, and in the history in which the sink began. */
+  private @Nullable Loss loss;
 
-  Admission(SinkConfig config, SinkNotes notes, HistoryWatch history) {
+  Admission(SinkConfig config, SinkNotes notes, HistoryWatch history, Topics topics) {
     this.config = config;
     this.notes = notes;
     this.history = history;
-  }
-
-  /**
-   * Notes the offsets that an operator has asked for. Connect sets them only afterwards, and may
-   * fail to, so this admits nothing by itself.
-   */
-  static void expect(SinkConfig config, Map<TopicPartition, @Nullable Long> offsets) {
-    try (Transport transport = new Transport(config.options())) {
-      SinkNotes notes = new SinkNotes(transport, config.name);
-      String present = HistoryWatch.present(transport);
-      if (present == null) {
-        LOG.warn("Skald is not ready to be told that the sink's offsets are being set");
-      } else if (!notes.history().read(present).equals(present)) {
-        for (var set : offsets.entrySet()) {
-          Long offset = set.getValue();
-          Note note = notes.partition(set.getKey());
-          if (offset != null && !note.read(setTo(offset, present)).equals(present)) {
-            note.write(setTo(offset, present));
-          }
-        }
-      }
-    } catch (ExecutionException failure) {
-      // The cluster may be gone, and about to be restored. If it is not, its tasks will object.
-      LOG.warn("Could not tell Skald that the sink's offsets are being set", failure);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new ConnectException(e);
-    }
-  }
-
-  private static String setTo(long offset, String history) {
-    return "offset " + offset + " in " + history;
+    this.topics = topics;
   }
 
   /** Hears where the partition is. Only the first offset of each assignment counts. */
   void isAt(TopicPartition partition, long offset) {
-    if (!admitsAll) {
-      starts.computeIfAbsent(partition, unused -> new Start(offset));
+    if (!starts.containsKey(partition)) {
+      starts.put(partition, new Start(offset));
     }
   }
 
@@ -106,17 +74,38 @@ final class Admission {
   }
 
   boolean admits(TopicPartition partition) {
-    Start start = admitsAll ? null : starts.get(partition);
-    return admitsAll || (start != null && start.admitted);
+    Start start = starts.get(partition);
+    return start != null && (admitsAll || start.admitted);
   }
 
-  /** Whether a record of an admitted partition was settled under the sink's earlier settings. */
-  boolean isBelowFloor(TopicPartition partition, SinkRecord record) {
+  /** Where an admitted partition's assignment began. */
+  long startOf(TopicPartition partition) {
+    return admitted(partition).offset;
+  }
+
+  private Start admitted(TopicPartition partition) {
+    return requireNonNull(starts.get(partition));
+  }
+
+  /** Whether a record of an admitted partition belongs to earlier or later settings of the sink. */
+  boolean isForOtherSettings(TopicPartition partition, SinkRecord record) {
     Mark floor = floors.isEmpty() ? null : floors.get(partition.toString());
+    long offset = record.originalKafkaOffset();
     // The time tells it from a record of a topic that has been made again.
-    return floor != null
-        && record.originalKafkaOffset() < floor.offset()
-        && requireNonNullElse(record.timestamp(), 0L) <= floor.time();
+    return offset >= ceilingOf(partition)
+        || (floor != null
+            && offset < floor.offset()
+            && requireNonNullElse(record.timestamp(), 0L) <= floor.time());
+  }
+
+  /** The offset at which these settings were changed in a time that was lost, or the largest. */
+  long ceilingOf(TopicPartition partition) {
+    return admitsAll || !admits(partition) ? Long.MAX_VALUE : admitted(partition).ceiling;
+  }
+
+  /** Null unless that record of an admitted partition may be a dead letter of a lost time. */
+  @Nullable Match deadLetterAt(TopicPartition partition, long offset) {
+    return admitsAll ? null : admitted(partition).deadLetters.get(offset);
   }
 
   void failIfRefused() {
@@ -141,6 +130,13 @@ final class Admission {
           } else if (++failures % FAILURES_A_WARNING == 0) {
             LOG.warn("Still trying to read the sink's notes in Skald", failure);
           }
+        } catch (InterruptException stopped) {
+          return;
+        } catch (RetriableException failure) {
+          LOG.warn("Still trying to read the sink's topics", failure);
+        } catch (KafkaException failure) {
+          objection =
+              "The sink must read its topics and dead letters itself, and can't: " + failure;
         }
         Thread.sleep(ASK_EVERY_MILLIS);
       }
@@ -150,59 +146,44 @@ final class Admission {
   }
 
   private void decide() throws Objection, ExecutionException, InterruptedException {
-    String present = history.own();
-    ShardLists shards = new ShardLists(notes.transport(), present);
-    if (began == null) {
-      floors = new SettingsChange(config, notes, shards).admit();
-      began = notes.history().read(present);
-    }
-    if (began.equals(present)) {
-      admitsAll = true;
-      return;
-    }
-    for (var each : starts.entrySet()) {
-      if (!each.getValue().admitted) {
-        judge(each.getKey(), each.getValue().offset, shards);
-        each.getValue().admitted = true;
+    try {
+      if (loss == null) {
+        String present = history.own();
+        ShardLists shards = new ShardLists(notes.transport(), present);
+        String began = notes.history().read(present);
+        Loss found = began.equals(present) ? null : new Loss(config, notes, shards, topics, began);
+        floors = new SettingsChange(config, notes, shards, topics, found).admit();
+        loss = found;
       }
+      if (loss == null) {
+        admitsAll = true;
+      } else {
+        admitAfter(loss);
+      }
+    } finally {
+      topics.disconnect();
     }
   }
 
-  private void judge(TopicPartition partition, long start, ShardLists shards)
-      throws Objection, ExecutionException, InterruptedException {
-    String present = shards.history();
-    Note note = notes.partition(partition);
-    String noted = note.read("no offset");
-    if (noted.equals(present)) {
-      return;
+  private void admitAfter(Loss found) throws Objection, ExecutionException, InterruptedException {
+    Map<TopicPartition, Start> waiting = new HashMap<>(starts);
+    waiting.values().removeIf(start -> start.admitted);
+    Map<TopicPartition, Replay> replays = new HashMap<>();
+    for (var each : waiting.entrySet()) {
+      long start = each.getValue().offset;
+      Replay whole = found.admit(each.getKey(), start, floors, starts.keySet());
+      replays.put(each.getKey(), new Replay(Math.max(start, whole.from()), whole.to()));
     }
-    Mark floor = floors.get(partition.toString());
-    long first = floor == null ? start : Math.max(start, floor.offset());
-    String leave = SinkConfig.digestOf(present);
-    if (first > 0 && !leave.equals(config.getString(SinkConfig.ALLOW_LOSS))) {
-      if (intact == null) {
-        intact = shards.lowest(SettledMarks.listOf(config));
-      }
-      long safe = intact.getOrDefault(partition.toString(), 0L);
-      if (first > safe || !noted.equals(setTo(start, present))) {
-        throw new Objection(
-            ("Skald's history has changed from %s to %s, so it may have lost records whose offsets"
-                    + " are committed. %s is at offset %d%s, and may lack records from offset %d on."
-                    + " Stop the connector, set the offsets with PATCH /connectors/NAME/offsets, and"
-                    + " resume it. These or earlier ones are safe: %s, and 0 for any other partition. But if you have rewound the sink or made its topic again since the loss began, go back to where it then started."
-                    + " To go on from where it is, without whatever is lost before that, set %s to %s")
-                .formatted(
-                    began,
-                    present,
-                    partition,
-                    first,
-                    first > start ? ", where its settings changed" : "",
-                    Math.min(first, safe),
-                    intact,
-                    SinkConfig.ALLOW_LOSS,
-                    leave));
-      }
-    }
-    note.write(present);
+    EarlierDeadLetters deadLetters = new EarlierDeadLetters(config, topics, replays);
+    ChangeLeave leave = config.changeLeave;
+    boolean changedSince = !leave.offsets().isEmpty() && leave.from().equals(config.digest());
+    waiting.forEach(
+        (partition, start) -> {
+          start.deadLetters = deadLetters.in(partition);
+          if (changedSince) {
+            start.ceiling = requireNonNullElse(leave.offsetOf(partition.toString()), start.offset);
+          }
+          start.admitted = true;
+        });
   }
 }

@@ -3,6 +3,7 @@ package dev.skald.kafka;
 import dev.skald.client.ClientOptions;
 import dev.skald.client.SagaStarter;
 import dev.skald.client.Transport;
+import dev.skald.kafka.EarlierDeadLetters.Match;
 import dev.skald.model.json.Json;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 /** Shares a task's records among lanes by their keys, and knows how far each partition is done. */
 final class Pipeline implements AutoCloseable {
   private static final int LANES = 4;
+
+  private static final String MAY_BE_DEAD =
+      "A dead letter has its key, value and timestamp, but no headers that name its record, and Skald"
+          + " may have lost that refusal. Skip the record with PATCH /connectors/NAME/offsets. If it"
+          + " was never a dead letter of this sink, name another dead-letter topic instead";
 
   private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
 
@@ -61,6 +67,7 @@ final class Pipeline implements AutoCloseable {
       SinkConfig config,
       @Nullable ErrantRecordReporter deadLetters,
       DeadLetterWatch writes,
+      Topics topics,
       InstantSource clock) {
     this.deadLetters = deadLetters;
     this.writes = writes;
@@ -72,7 +79,7 @@ final class Pipeline implements AutoCloseable {
     reader = new MessageReader(config.getList(SinkConfig.HANDLER), fields::formAt);
     SinkNotes notes = new SinkNotes(transport, config.name);
     history = new HistoryWatch(transport, notes);
-    admission = new Admission(config, notes, history);
+    admission = new Admission(config, notes, history, topics);
     marks = new SettledMarks(transport, history, config, clock);
     Target target =
         config.startsSagas()
@@ -129,11 +136,20 @@ final class Pipeline implements AutoCloseable {
 
   private void read(SinkRecord record) {
     TopicPartition partition = partitionOf(record);
-    if (halted.contains(partition) || admission.isBelowFloor(partition, record)) {
+    if (halted.contains(partition) || admission.isForOtherSettings(partition, record)) {
       return;
     }
     Backlog backlog = backlogs.computeIfAbsent(partition, unused -> new Backlog(deadLetters));
+    Match dead = admission.deadLetterAt(partition, record.originalKafkaOffset());
+    if (dead == Match.ALIKE) {
+      backlog.add(record, sizeOfBad(record)).stuck(MAY_BE_DEAD);
+      halted.add(partition);
+      return;
+    }
     try {
+      if (dead == Match.NAMED) {
+        throw new DataException("It became a dead letter in the time that Skald has lost");
+      }
       Message message = reader.read(record);
       send(new Delivery(backlog.add(record, message.body().length), message, null));
     } catch (DataException bad) {
@@ -173,7 +189,9 @@ final class Pipeline implements AutoCloseable {
           boolean allRead = readAll();
           long bytes = advance();
           if (writes.allEnded() && !writes.anyFailed()) {
-            mark(safeOffsets(positions));
+            Map<TopicPartition, OffsetAndMetadata> safe = safeOffsets(positions);
+            mark(safe);
+            failIfAllAtCeilings(safe);
           }
           history.failIfChanged();
           admission.failIfRefused();
@@ -210,9 +228,22 @@ final class Pipeline implements AutoCloseable {
     safe.forEach(
         (partition, next) -> {
           if (admits(partition)) {
-            marks.offer(partition, next.offset());
+            marks.offer(partition, admission.startOf(partition), next.offset());
           }
         });
+  }
+
+  /** It waits for the marks, by which the change will be judged. */
+  private void failIfAllAtCeilings(Map<TopicPartition, OffsetAndMetadata> safe) {
+    if (!safe.isEmpty()
+        && safe.entrySet().stream()
+            .allMatch(each -> each.getValue().offset() >= admission.ceilingOf(each.getKey()))
+        && marks.allWritten()) {
+      throw new ConnectException(
+          ("The task has reached the offsets at which you changed the sink. Once every task says so,"
+                  + " make that change again. To go on with these settings instead, remove %s")
+              .formatted(SinkConfig.ALLOW_CHANGE));
+    }
   }
 
   private Map<TopicPartition, OffsetAndMetadata> safeOffsets(
@@ -227,6 +258,9 @@ final class Pipeline implements AutoCloseable {
           (unused, end) ->
               new OffsetAndMetadata(Math.min(end.offset(), record.originalKafkaOffset())));
     }
+    safe.replaceAll(
+        (partition, end) ->
+            new OffsetAndMetadata(Math.min(end.offset(), admission.ceilingOf(partition))));
     return safe;
   }
 

@@ -6,27 +6,32 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a record from being applied under two sets of settings, which could make two calls of it. A
  * change needs the operator's leave. Unless it is only of handlers, it is granted only if every
  * record below the furthest one applied is settled. The settled mark becomes the partition's floor,
  * and records below it are passed over from then on.
+ *
+ * @param loss null in the history in which the sink began
  */
-record SettingsChange(SinkConfig config, SinkNotes notes, ShardLists shards) {
+record SettingsChange(
+    SinkConfig config, SinkNotes notes, ShardLists shards, Topics topics, @Nullable Loss loss) {
   private static final String NEVER = "never changed";
 
   /** Grants the change, if there is one, and gives the floors by their partitions' names. */
   Map<String, Mark> admit() throws Objection, ExecutionException, InterruptedException {
     String digest = config.digest();
     String last = notes.settings().read(digest);
-    // A note that holds no digest was made after a loss, for a sink that had none.
-    if (!last.equals(digest) && SinkConfig.isDigest(last)) {
-      requireLeave(last + ":" + digest);
-      // An object knows a record again under any handler, and a deploy may have removed the old
-      // one.
-      if (!notes.destination().read("unknown").equals(config.destination())) {
-        raiseFloors();
+    try {
+      grant(last, digest);
+    } catch (Objection refused) {
+      // Another task may have been granted it meanwhile, and have moved the marks.
+      if (last.equals(digest) || !notes.settings().read(digest).equals(digest)) {
+        throw refused;
       }
     }
     if (!last.equals(digest)) {
@@ -34,42 +39,119 @@ record SettingsChange(SinkConfig config, SinkNotes notes, ShardLists shards) {
     }
     notes.destination().keep(config.destination());
     notes.appliedList().keep(config.appliedList());
-    return notes.change().read(NEVER).equals(NEVER) ? Map.of() : shards.onFirstShard(floorsList());
+    return floors();
   }
 
-  private void requireLeave(String leave) throws Objection {
-    if (!leave.equals(config.getString(SinkConfig.ALLOW_CHANGE))) {
-      throw new Objection(
-          ("The sink's object, saga, handlers, converters or transforms have changed, so a record"
-                  + " that is read again could be applied again. If the change is meant, set %s to %s")
-              .formatted(SinkConfig.ALLOW_CHANGE, leave));
+  private void grant(String last, String digest)
+      throws Objection, ExecutionException, InterruptedException {
+    // A note that holds no digest was made after a loss, for a sink that had none.
+    boolean changed = !last.equals(digest) && SinkConfig.isDigest(last);
+    boolean mayHaveLostChange = loss != null && config.changeLeave.to().equals(digest);
+    if (!changed && !mayHaveLostChange) {
+      return;
+    }
+    Map<String, Mark> settled = shards.highest(SettledMarks.listOf(config));
+    if (loss != null) {
+      requireLostRecords(loss, changed, settled);
+    }
+    if (changed) {
+      requireLeave(ChangeLeave.at(last, digest, settled));
+      // An object knows a record again under any handler, and a deploy may have removed the old
+      // one.
+      if (!notes.destination().read("unknown").equals(config.destination())) {
+        raiseFloors(settled);
+      }
     }
   }
 
-  private void raiseFloors() throws Objection, ExecutionException, InterruptedException {
-    Map<String, Mark> settled = shards.highest(SettledMarks.listOf(config));
+  /** What the cluster has lost from before a change must return under the settings of that time. */
+  private void requireLostRecords(Loss found, boolean changed, Map<String, Mark> settled)
+      throws Objection, ExecutionException, InterruptedException {
+    Map<String, Mark> reached = new HashMap<>(floors());
+    settled.forEach((partition, mark) -> reached.merge(partition, mark, Mark::max));
+    ChangeLeave leave = config.changeLeave;
+    boolean behind = leave.to().equals(config.digest()) && leave.isAheadOf(reached);
+    if (found.isAnswered(settled.keySet()) ? changed && behind : changed || behind) {
+      throw new Objection(
+          ("%s Some may be from before the sink's settings changed, and belong to the earlier ones."
+                  + " Put those back, but keep the %s that you gave for leaving them, and follow"
+                  + " the status. The sink then stops where you changed it. If these settings are"
+                  + " to have all the records instead, remove that setting and set %s to %s")
+              .formatted(
+                  found.news(), SinkConfig.ALLOW_CHANGE, SinkConfig.ALLOW_LOSS, found.leave()));
+    }
+  }
+
+  private void requireLeave(ChangeLeave leave) throws Objection {
+    if (!leave.equals(config.changeLeave)) {
+      throw new Objection(
+          ("The sink's object, saga, handlers, converters or transforms have changed, so a record"
+                  + " that is read again could be applied again. If the change is meant, set %s to %s")
+              .formatted(SinkConfig.ALLOW_CHANGE, leave.text()));
+    }
+  }
+
+  private void raiseFloors(Map<String, Mark> settled)
+      throws Objection, ExecutionException, InterruptedException {
     Map<String, Mark> applied = applied(settled);
     Map<String, Long> unfinished = new TreeMap<>();
     applied.forEach(
         (partition, mark) -> {
-          Mark reached = settled.get(partition);
-          if (reached == null || reached.offset() < mark.offset()) {
-            unfinished.put(partition, mark.offset());
+          long end = endInPresentTopic(partition, mark, offsetIn(settled, partition));
+          if (end > offsetIn(settled, partition)) {
+            unfinished.put(partition, end);
           }
         });
     if (!unfinished.isEmpty()) {
       throw new Objection(
           ("Under its earlier settings the sink applied some records and left earlier ones, so"
-                  + " these settings would apply those again. Put the earlier settings back, and run"
-                  + " it until it has passed these offsets: %s. Then pause it, wait until its offsets"
-                  + " stand still, stop it, and make the change again")
-              .formatted(unfinished));
+                  + " these settings would apply those again. Put the earlier settings back, with no"
+                  + " %s, and run it until it has passed these offsets: %s. Then pause it, wait until"
+                  + " its offsets stand still, stop it, and make the change again")
+              .formatted(SinkConfig.ALLOW_CHANGE, unfinished));
     }
-    Map<String, Mark> floors = new HashMap<>(shards.onFirstShard(floorsList()));
-    settled.forEach((partition, mark) -> floors.merge(partition, mark, Mark::max));
-    applied.forEach((partition, mark) -> floors.merge(partition, mark, Mark::max)); // For its time.
+    Map<String, Mark> earlier = floors();
+    Map<String, Mark> floors = new HashMap<>(earlier);
+    settled.forEach(
+        (partition, mark) -> {
+          Mark floor = earlier.getOrDefault(partition, mark);
+          // The sink has been rewound below its floor, or else its topic has been made again.
+          long offset =
+              floor.offset() > mark.offset()
+                  ? Math.max(mark.offset(), topics.endOf(Topics.partitionNamed(partition), floor))
+                  : mark.offset();
+          long time = mark.max(floor).max(applied.getOrDefault(partition, mark)).time();
+          floors.put(partition, new Mark(offset, time));
+        });
     notes.change().write("changed");
     shards.write(floorsList(), 0, floors).get();
+  }
+
+  private static long offsetIn(Map<String, Mark> marks, String partition) {
+    Mark mark = marks.get(partition);
+    return mark == null ? 0 : mark.offset();
+  }
+
+  /**
+   * Where the applied records may end. A mark beyond the partition's end is from a topic that has
+   * been deleted, and only its time says anything of this one.
+   */
+  private long endInPresentTopic(String name, Mark applied, long settled) {
+    TopicPartition partition = Topics.partitionNamed(name);
+    long end = applied.offset() <= settled ? Long.MAX_VALUE : topics.end(partition);
+    if (applied.offset() <= end) {
+      return applied.offset();
+    }
+    AtomicLong past = new AtomicLong();
+    if (settled < end) {
+      topics.read(
+          partition,
+          settled,
+          end,
+          record ->
+              past.set(record.timestamp() <= applied.time() ? record.offset() + 1 : past.get()));
+    }
+    return past.get();
   }
 
   /** How far the sink's records have been applied, under its last settings or earlier ones. */
@@ -84,6 +166,10 @@ record SettingsChange(SinkConfig config, SinkNotes notes, ShardLists shards) {
     }
     shards.highest(calls).forEach((partition, mark) -> applied.merge(partition, mark, Mark::max));
     return applied;
+  }
+
+  private Map<String, Mark> floors() throws ExecutionException, InterruptedException {
+    return notes.change().read(NEVER).equals(NEVER) ? Map.of() : shards.onFirstShard(floorsList());
   }
 
   private String floorsList() {

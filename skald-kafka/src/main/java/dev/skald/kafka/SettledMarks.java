@@ -13,11 +13,12 @@ import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
 /**
- * Tells every shard, in turn, below which offset each partition is settled. A mark enters a shard's
- * log after the records that it covers, so a shard that has the mark has lost none of those. No
- * record waits for a mark: one that is late only asks for a longer rewind.
+ * Tells every shard, in turn, between which offsets each partition is settled. A mark enters a
+ * shard's log after the records that it covers, so a shard that has the mark has lost none of
+ * those. No record waits for a mark: one that is late only asks for a longer rewind.
  */
 final class SettledMarks {
   private static final Logger LOG = LoggerFactory.getLogger(SettledMarks.class);
@@ -50,11 +51,15 @@ final class SettledMarks {
   }
 
   /** Connect keeps some records from the task, so the present stands for their timestamps. */
-  void offer(TopicPartition partition, long offset) {
+  void offer(TopicPartition partition, long start, long offset) {
     Long last = offered.put(partition, offset);
     if (last == null || last != offset) {
-      pending.put(partition.toString(), new Mark(offset, clock.millis()));
+      pending.put(partition.toString(), new Mark(Math.min(start, offset), offset, clock.millis()));
     }
+  }
+
+  boolean allWritten() {
+    return pending.isEmpty();
   }
 
   /** Another task may mark the partition before it comes back. */
@@ -67,8 +72,12 @@ final class SettledMarks {
     try {
       while (true) {
         Map<String, Mark> round = Map.copyOf(pending);
+        // The first shard hears of every stop, so it best knows where each run of offsets began.
+        Map<String, Mark> joined = round;
         for (int hash = 0; !round.isEmpty() && hash < Address.HASHES; ) {
-          hash = write(hash, round);
+          JsonNode answer = write(hash, joined);
+          joined = hash == 0 ? ShardLists.marksIn(answer) : joined;
+          hash = ShardLists.endOf(answer);
         }
         round.forEach(pending::remove);
         Thread.sleep(REST_MILLIS);
@@ -78,17 +87,16 @@ final class SettledMarks {
     }
   }
 
-  /** Gives the hash to go on from. */
-  private int write(int hash, Map<String, Mark> round) throws InterruptedException {
-    try {
-      ShardLists shards = new ShardLists(transport, history.own());
-      int next = ShardLists.endOf(shards.write(list, hash, round).get());
-      Thread.sleep(REST_MILLIS);
-      return next;
-    } catch (ExecutionException failure) {
-      LOG.debug("Could not tell a shard how far the sink has got", failure);
-      Thread.sleep(RETRY_MILLIS);
-      return hash;
+  private JsonNode write(int hash, Map<String, Mark> round) throws InterruptedException {
+    while (true) {
+      try {
+        JsonNode answer = new ShardLists(transport, history.own()).write(list, hash, round).get();
+        Thread.sleep(REST_MILLIS);
+        return answer;
+      } catch (ExecutionException failure) {
+        LOG.debug("Could not tell a shard how far the sink has got", failure);
+        Thread.sleep(RETRY_MILLIS);
+      }
     }
   }
 

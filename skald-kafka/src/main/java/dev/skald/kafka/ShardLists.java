@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 /** Reads and writes the lists of marks that each shard keeps for sinks, in one history. */
 record ShardLists(Transport transport, String history) {
 
-  /** Sets those marks on the shard that holds the hash. {@link #endOf} reads the answer. */
+  /** Sets those marks on the shard that holds the hash. The answer has them as stored. */
   Future<JsonNode> write(String list, int hash, Map<String, Mark> marks) {
     return transport.send(call("PUT", list, hash).withBody(Json.write(new SinkMarks(marks))));
   }
@@ -41,18 +41,15 @@ record ShardLists(Transport transport, String history) {
     return highest;
   }
 
-  /** The offset that all shards have reached, for each partition that all of them have marked. */
-  Map<String, Long> lowest(String list) throws ExecutionException, InterruptedException {
+  /** The offsets that every shard covers, for each partition that all of them have marked. */
+  Map<String, Mark> common(String list) throws ExecutionException, InterruptedException {
     List<Map<String, Mark>> shards = onEachShard(list);
-    Map<String, Long> lowest = new TreeMap<>();
-    shards.getFirst().forEach((partition, mark) -> lowest.put(partition, mark.offset()));
+    Map<String, Mark> common = new TreeMap<>(shards.getFirst());
     for (Map<String, Mark> shard : shards) {
-      lowest.keySet().retainAll(shard.keySet());
-      shard.forEach(
-          (partition, mark) ->
-              lowest.computeIfPresent(partition, (unused, low) -> Math.min(low, mark.offset())));
+      common.keySet().retainAll(shard.keySet());
+      common.replaceAll((partition, mark) -> mark.overlap(shard.getOrDefault(partition, mark)));
     }
-    return lowest;
+    return common;
   }
 
   private List<Map<String, Mark>> onEachShard(String list)
@@ -66,7 +63,7 @@ record ShardLists(Transport transport, String history) {
     return shards;
   }
 
-  private static Map<String, Mark> marksIn(JsonNode answer) {
+  static Map<String, Mark> marksIn(JsonNode answer) {
     Map<String, Mark> marks = new HashMap<>();
     answer
         .required("marks")
@@ -74,7 +71,10 @@ record ShardLists(Transport transport, String history) {
             (partition, mark) ->
                 marks.put(
                     partition,
-                    new Mark(mark.required("offset").asLong(), mark.required("time").asLong())));
+                    new Mark(
+                        mark.required("from").asLong(),
+                        mark.required("offset").asLong(),
+                        mark.required("time").asLong())));
     return marks;
   }
 

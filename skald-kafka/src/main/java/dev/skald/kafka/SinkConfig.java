@@ -103,11 +103,19 @@ final class SinkConfig extends ClusterConfig {
   final String name;
   final String task;
   final Instant replayUntil;
+  final ChangeLeave changeLeave;
+  final boolean toleratesErrors;
+
+  /** Empty if it has none. */
+  final String deadLetterTopic;
 
   SinkConfig(Map<String, String> settings) {
     super(DEFINITION, settings);
     name = settings.getOrDefault("name", "unnamed");
     task = settings.getOrDefault(TASK, "unknown");
+    changeLeave = ChangeLeave.parse(getString(ALLOW_CHANGE));
+    toleratesErrors = toleratesErrors(settings);
+    deadLetterTopic = Objects.toString(settings.get(DEAD_LETTERS), "").strip();
     if (getString(OBJECT).isEmpty() != startsSagas()
         || getList(HANDLER).isEmpty() != startsSagas()) {
       throw new ConfigException("Set either %s and %s, or %s".formatted(OBJECT, HANDLER, SAGA));
@@ -121,7 +129,7 @@ final class SinkConfig extends ClusterConfig {
       throw new ConfigException(
           "Set " + ISOLATION + " to read_committed, or aborted transactions would be applied");
     }
-    if (toleratesErrors(settings) && Objects.toString(settings.get(DEAD_LETTERS), "").isBlank()) {
+    if (toleratesErrors && deadLetterTopic.isEmpty()) {
       throw new ConfigException(
           "Name a topic in "
               + DEAD_LETTERS
@@ -134,7 +142,7 @@ final class SinkConfig extends ClusterConfig {
                 .formatted(converter));
       }
     }
-    if (toleratesErrors(settings)) {
+    if (toleratesErrors) {
       pluginSettings(settings).forEach(plugin -> requireSameFailures(plugin, settings.get(plugin)));
     }
     try {

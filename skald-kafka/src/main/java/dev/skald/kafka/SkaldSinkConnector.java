@@ -52,7 +52,7 @@ public final class SkaldSinkConnector extends SinkConnector {
 
   @Override
   public boolean alterOffsets(Map<String, String> current, Map<TopicPartition, Long> offsets) {
-    Admission.expect(new SinkConfig(current), offsets);
+    Loss.expect(new SinkConfig(current), offsets);
     return true;
   }
 

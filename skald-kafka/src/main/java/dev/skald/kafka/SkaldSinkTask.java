@@ -34,23 +34,19 @@ public final class SkaldSinkTask extends SinkTask {
     SinkConfig config = new SinkConfig(settings);
     // Connect also has a reporter when it would only log a bad record, or fail at once.
     ErrantRecordReporter deadLetters =
-        ClusterConfig.toleratesErrors(settings) ? context.errantRecordReporter() : null;
+        config.toleratesErrors ? context.errantRecordReporter() : null;
     DeadLetterWatch writes = new DeadLetterWatch(config, deadLetters != null);
-    pipeline = new Pipeline(config, deadLetters, writes, InstantSource.system());
+    pipeline =
+        new Pipeline(
+            config, deadLetters, writes, new Brokers(context, config), InstantSource.system());
     context.timeout(POLL_MILLIS);
   }
 
   /** Holds each partition until it is admitted. Only a commit shows a task where they start. */
   @Override
   public void open(Collection<TopicPartition> partitions) {
-    TopicPartition[] held =
-        partitions.stream()
-            .filter(partition -> !requireNonNull(pipeline).admits(partition))
-            .toArray(TopicPartition[]::new);
-    if (held.length > 0) {
-      context.pause(held);
-      context.requestCommit();
-    }
+    context.pause(partitions.toArray(TopicPartition[]::new));
+    context.requestCommit();
   }
 
   /**

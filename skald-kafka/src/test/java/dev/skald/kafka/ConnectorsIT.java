@@ -4,6 +4,7 @@ import static dev.skald.kafka.Programs.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.client.HttpCall;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -128,6 +129,24 @@ class ConnectorsIT extends Rig {
     assertThat(reasons.get("{\"m\":1}")).startsWith("422: ").contains("\"m\"");
     assertThat(reasons.get(Tape.append(-1))).isEqualTo("422: no negative numbers");
     assertThat(reasons.get(null)).contains("no value");
+  }
+
+  @Test
+  void afterALossTheSinkReadsItsDeadLettersWithItsWorkersSettings() throws Exception {
+    broker.create("lost", "lost-dead");
+    long began = System.currentTimeMillis();
+    for (long n : new long[] {0, 9, 1}) {
+      broker.send(new ProducerRecord<>("lost", 0, began, "lost", Tape.append(n)));
+    }
+    broker.send(new ProducerRecord<>("lost-dead", 0, began, "lost", Tape.append(9)));
+    nodes.send(
+        HttpCall.of("POST", "v1", "admin", "sinks", "lost", "reset").query("history", "old"));
+
+    worker.configure("lost", appends("lost"));
+
+    eventually("a failure", () -> !worker.failures("lost").isEmpty());
+    assertThat(worker.failures("lost")).contains("offset 1 of lost-0", "A dead letter");
+    assertThat(nodes.tape("lost")).isEqualTo(new Tape(1, 0));
   }
 
   @Test

@@ -96,7 +96,8 @@ abstract class EmbeddedNode {
     SinkConfig config = new SinkConfig(settings);
     try {
       String last = new SinkNotes(transport, config.name).settings().read(config.digest());
-      settings.put(SinkConfig.ALLOW_CHANGE, last + ":" + config.digest());
+      var settled = shards().highest(SettledMarks.listOf(config));
+      settings.put(SinkConfig.ALLOW_CHANGE, ChangeLeave.at(last, config.digest(), settled).text());
     } catch (ExecutionException | InterruptedException e) {
       throw new AssertionError(e);
     }
@@ -112,6 +113,10 @@ abstract class EmbeddedNode {
       throw new AssertionError(e);
     }
     return settings;
+  }
+
+  static void beginInAnotherHistory(String sink) throws Exception {
+    new SinkNotes(transport, sink).history().write("an earlier one");
   }
 
   static Tape tape(String key) {

@@ -3,10 +3,8 @@ package dev.skald.kafka;
 import static dev.skald.kafka.Programs.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skald.model.catalog.Address;
 import dev.skald.model.deploy.BuildsView;
 import dev.skald.model.json.Json;
-import dev.skald.model.wire.SinkMarks.Mark;
 import dev.skald.node.Skald;
 import dev.skald.testsupport.Ports;
 import java.io.IOException;
@@ -21,113 +19,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Timestamp;
-import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PipelineTest extends EmbeddedNode {
-  private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
-  private static final Duration LONG = Duration.ofMinutes(2);
-
-  private final long now = System.currentTimeMillis();
-  private final AtomicLong clock = new AtomicLong(now);
-  private final CompletableFuture<Void> deadLetter = new CompletableFuture<>();
-  private final List<Pipeline> pipelines = new ArrayList<>();
-  private ErrantRecordReporter reporter = (record, reason) -> deadLetter;
-
-  /** A write to Kafka that is under way when it is first looked at, and then succeeds. */
-  private static final class Write extends CompletableFuture<Void> {
-    @Override
-    public boolean isDone() {
-      return !complete(null);
-    }
-  }
-
-  @AfterEach
-  void closeAll() {
-    pipelines.forEach(Pipeline::close);
-  }
-
-  private Pipeline pipeline(String... more) {
-    return start(noted(settings(more)));
-  }
-
-  private Pipeline start(Map<String, String> settings) {
-    pipelines.add(
-        new Pipeline(
-            new SinkConfig(settings),
-            reporter,
-            new DeadLetterWatch(new SinkConfig(settings()), false),
-            () -> Instant.ofEpochMilli(clock.get())));
-    return pipelines.getLast();
-  }
-
-  private static SinkRecord record(long offset, Long time, String key, String value) {
-    return new SinkRecord(
-        "topic", 0, null, key, null, value, offset, time, TimestampType.CREATE_TIME);
-  }
-
-  private static long safeOffset(Pipeline pipeline, long read, Duration patience) {
-    return pipeline
-        .settled(Map.of(PARTITION, new OffsetAndMetadata(read)), patience)
-        .get(PARTITION)
-        .offset();
-  }
-
-  private static String failure(Pipeline pipeline) throws Exception {
-    try {
-      eventually(
-          "a failure",
-          () -> {
-            pipeline.awaitRoom(Duration.ZERO);
-            return false;
-          });
-    } catch (ConnectException e) {
-      return e.getMessage();
-    }
-    throw new AssertionError("The task did not fail");
-  }
-
-  /** Has a new task settle the records, and returns the reasons for its dead letters. */
-  private List<String> replay(List<SinkRecord> records, String... settings) {
-    return replay(records, noted(settings(settings)));
-  }
-
-  private List<String> replay(List<SinkRecord> records, Map<String, String> settings) {
-    List<String> dead = new ArrayList<>();
-    reporter =
-        (record, reason) -> {
-          dead.add(reason.getMessage());
-          return new Write();
-        };
-    try (Pipeline pipeline = start(settings)) {
-      records.forEach(pipeline::add);
-      assertThat(safeOffset(pipeline, records.size(), LONG)).isEqualTo(records.size());
-    }
-    return dead;
-  }
-
-  private List<SinkRecord> appends(String key, long... numbers) {
-    List<SinkRecord> records = new ArrayList<>();
-    for (long n : numbers) {
-      records.add(record(records.size(), now, key, Tape.append(n)));
-    }
-    return records;
-  }
-
+class PipelineTest extends Pipelines {
   @Test
   void aRecordKeepsItsOutcomeUnderAnotherHandlerValueOrName() throws Exception {
     assertThat(replay(appends("renamed", 0, -1))).hasSize(1);
@@ -444,121 +347,6 @@ class PipelineTest extends EmbeddedNode {
     assertThat(failure(pipeline)).contains("offset 0", "500");
   }
 
-  /** Has the sink apply a record in one history, and then meet another. */
-  private void loseFirstRecord(String sink, Path dir) throws Exception {
-    try (Skald before = Skald.embedded(Tape.app(), dir, Ports.freeRow());
-        Relay relay =
-            new Relay(
-                settings(
-                    "skald.urls=" + before.uri(),
-                    "skald.token=" + Files.readString(dir.resolve("n1/admin.tokens")).strip()))) {
-      Pipeline pipeline = pipeline("name=" + sink, "skald.urls=" + relay.url());
-      pipeline.add(record(4, now, sink, Tape.append(0)));
-      assertThat(safeOffset(pipeline, 5, LONG)).isEqualTo(5);
-
-      relay.cluster = settings();
-      pipeline.add(record(5, now, sink, Tape.append(1)));
-      assertThat(failure(pipeline)).contains("history");
-      pipeline.close();
-    }
-  }
-
-  /** Stands for a cluster that has lost the records from that offset on. */
-  private static void keepMarks(String sink, long offset) throws Exception {
-    String list = SettledMarks.listOf(new SinkConfig(settings("name=" + sink)));
-    for (int hash = 0; hash < Address.HASHES; ) {
-      hash =
-          ShardLists.endOf(
-              shards().write(list, hash, Map.of("topic-0", new Mark(offset, 0))).get());
-    }
-  }
-
-  private String assertStaysStopped(String sink, long offset) throws Exception {
-    try (Pipeline restarted = pipeline("name=" + sink)) {
-      restarted.add(record(offset, now, sink, Tape.append(1)));
-      String failure = failure(restarted);
-      assertThat(failure).contains("history", "topic-0 is at offset " + offset);
-      assertThat(safeOffset(restarted, offset + 1, Duration.ZERO)).isEqualTo(offset);
-      assertThat(tape(sink).length()).isZero();
-      return failure;
-    }
-  }
-
-  @Test
-  void inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked(@TempDir Path dir)
-      throws Exception {
-    loseFirstRecord("restored", dir);
-    keepMarks("restored", 4);
-    assertThat(assertStaysStopped("restored", 5)).contains("topic-0=4");
-
-    // An operator skips a record, and then deletes the offsets of a sink that starts at the end.
-    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of(PARTITION, 6L));
-    assertStaysStopped("restored", 6);
-    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of());
-    assertStaysStopped("restored", 9);
-    // A mark may be of an earlier topic, so nobody goes on untold. Connect can fail to set an
-    // offset.
-    assertStaysStopped("restored", 4);
-    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of(PARTITION, 3L));
-    assertStaysStopped("restored", 5);
-
-    try (Pipeline rewound = pipeline("name=restored")) {
-      safeOffset(rewound, 3, Duration.ZERO); // A transaction's marker is at that offset.
-      rewound.add(record(4, now, "restored", Tape.append(0)));
-      rewound.add(record(5, now, "restored", Tape.append(1)));
-      assertThat(safeOffset(rewound, 6, LONG)).isEqualTo(6);
-    }
-    Pipeline later = pipeline("name=restored");
-    later.add(record(60, now, "restored", Tape.append(2)));
-    assertThat(safeOffset(later, 61, LONG)).isEqualTo(61);
-    assertThat(tape("restored")).isEqualTo(new Tape(3, 0));
-  }
-
-  @Test
-  void everyShardHearsHowFarAPartitionIsSettledAndNoMore() throws Exception {
-    Pipeline pipeline = pipeline();
-    pipeline.add(record(0, now, "marked", Tape.append(0)));
-    pipeline.add(record(1, now, "marked", "{")); // Its dead letter is never written.
-    pipeline.add(record(2, now, "marked2", Tape.append(0)));
-    String list = SettledMarks.listOf(new SinkConfig(settings()));
-
-    eventually(
-        "the marks",
-        () ->
-            pipeline.awaitRoom(Duration.ZERO)
-                && tape("marked2").length() == 1
-                && shards().lowest(list).equals(Map.of("topic-0", 1L)));
-    assertThat(shards().highest(list)).containsExactly(Map.entry("topic-0", new Mark(1, now)));
-  }
-
-  @Test
-  void onePartitionsRewindAdmitsNoOther(@TempDir Path dir) throws Exception {
-    loseFirstRecord("halfway", dir);
-    TopicPartition other = new TopicPartition("topic", 1);
-    try (Pipeline rewound = pipeline("name=halfway")) {
-      rewound.settled(Map.of(other, new OffsetAndMetadata(0)), Duration.ZERO);
-      eventually("its admission", () -> rewound.admits(other));
-    }
-    assertStaysStopped("halfway", 5);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 4})
-  void withNoMarksAPartitionGoesOnFromItsBeginningOrWithLeave(int first, @TempDir Path dir)
-      throws Exception {
-    String sink = "afresh" + first;
-    loseFirstRecord(sink, dir);
-    String leave = first == 0 ? "" : lastWord(assertStaysStopped(sink, first));
-    Pipeline pipeline = pipeline("name=" + sink, "skald.allow.loss=" + leave);
-    pipeline.add(record(first, now, sink, Tape.append(0)));
-    assertThat(safeOffset(pipeline, first + 1, LONG)).isEqualTo(first + 1);
-    assertThat(tape(sink).length()).isOne();
-  }
-
-  private static String lastWord(String text) {
-    return text.substring(text.lastIndexOf(' ') + 1);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aChangeWaitsUntilNothingIsAppliedPastAnUnsettledRecord(boolean sagas) throws Exception {
@@ -612,6 +400,7 @@ class PipelineTest extends EmbeddedNode {
     clock.set(now + 10);
     try (Pipeline old = pipeline()) {
       appends(key, 0).subList(0, seen).forEach(old::add);
+      safeOffset(old, 0, Duration.ZERO);
       eventually("admission", () -> old.admits(PARTITION));
       assertThat(safeOffset(old, 2, LONG)).isEqualTo(2);
     }
@@ -623,6 +412,24 @@ class PipelineTest extends EmbeddedNode {
         allowed(settings("transforms=a")));
 
     assertThat(tape(key)).isEqualTo(new Tape(seen + 1, 0));
+  }
+
+  @Test
+  void aSinkWhoseTopicWasMadeAgainCanBeChangedBeforeItPassesTheOldOffsets() throws Exception {
+    replay(appends("shorter", 0, 1, 2, 3));
+    replay(appends("shorter", 0, 1, 2, 3), allowed(settings("transforms=a")));
+    clock.set(now + 10);
+    List<SinkRecord> fresh =
+        List.of(
+            record(0, now + 1, "shorter", Tape.append(4)),
+            record(1, now + 2, "shorter", Tape.append(5)));
+    fresh.forEach(topics::add);
+    topics.end = fresh.size();
+    replay(fresh.subList(0, 1), settings("transforms=a"));
+
+    replay(fresh, allowed(settings("transforms=b")));
+
+    assertThat(tape("shorter")).isEqualTo(new Tape(6, 0));
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -73,6 +74,8 @@ class SkaldSinkTaskTest extends EmbeddedNode {
       assertThat(paused).containsExactly(PARTITION);
 
       task.close(List.of(PARTITION));
+      task.open(List.of(PARTITION));
+      task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(0)));
       eventually(
           "room",
           () -> {

@@ -27,12 +27,12 @@ public final class SinkLists {
 
   private record Stored(Mark mark) implements Row {
     static Stored read(Input in) {
-      return new Stored(new Mark(in.i64(), in.i64()));
+      return new Stored(new Mark(in.i64(), in.i64(), in.i64()));
     }
 
     @Override
     public void writeTo(Output out) {
-      out.i64(mark.offset()).i64(mark.time());
+      out.i64(mark.from()).i64(mark.offset()).i64(mark.time());
     }
   }
 
@@ -51,13 +51,18 @@ public final class SinkLists {
   public static Response run(BatchContext context, Request.SinkList request) throws Failure {
     int end = context.shard.end();
     if (request.writes()) {
+      Map<String, Mark> written = new TreeMap<>();
       request
           .marks()
           .forEach(
-              (partition, mark) ->
-                  context.rows.put(
-                      Key.of(prefix(request.list()).string(partition)), new Stored(mark)));
-      return Response.ok(Json.write(Map.of("end", end)));
+              (partition, mark) -> {
+                Key key = Key.of(prefix(request.list()).string(partition));
+                Stored last = context.rows.get(key, Stored::read);
+                Mark joined = last == null ? mark : mark.after(last.mark);
+                context.rows.put(key, new Stored(joined));
+                written.put(partition, joined);
+              });
+      return Response.ok(Json.write(Map.of("end", end, "marks", written)));
     }
     Output prefix = prefix(request.list());
     int partitionAt = prefix.size();

@@ -285,14 +285,16 @@ public final class RequestCodec {
 
   private static Output marks(Map<String, SinkMarks.Mark> marks, Output out) {
     out.varint(marks.size());
-    marks.forEach((partition, mark) -> out.string(partition).i64(mark.offset()).i64(mark.time()));
+    marks.forEach(
+        (partition, mark) ->
+            out.string(partition).i64(mark.from()).i64(mark.offset()).i64(mark.time()));
     return out;
   }
 
   private static Map<String, SinkMarks.Mark> marks(Input in) {
     Map<String, SinkMarks.Mark> marks = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
-      marks.put(in.string(), new SinkMarks.Mark(in.i64(), in.i64()));
+      marks.put(in.string(), new SinkMarks.Mark(in.i64(), in.i64(), in.i64()));
     }
     return marks;
   }

@@ -15,11 +15,30 @@ public record SinkMarks(Map<String, Mark> marks) {
   /**
    * The place just after some records.
    *
+   * @param from where a settled mark's records begin, with none left out. Other marks have 0.
    * @param time the latest of their timestamps, or for a settled mark, when it was made
    */
-  public record Mark(long offset, long time) {
+  public record Mark(long from, long offset, long time) {
+    public Mark(long offset, long time) {
+      this(0, offset, time);
+    }
+
     public Mark max(Mark other) {
-      return new Mark(Math.max(offset, other.offset), Math.max(time, other.time));
+      return new Mark(
+          Math.max(from, other.from), Math.max(offset, other.offset), Math.max(time, other.time));
+    }
+
+    /** What both cover. */
+    public Mark overlap(Mark other) {
+      return new Mark(
+          Math.max(from, other.from), Math.min(offset, other.offset), Math.min(time, other.time));
+    }
+
+    /**
+     * This mark, which also covers the earlier one's records unless there is a gap between them.
+     */
+    public Mark after(Mark earlier) {
+      return from <= earlier.offset ? new Mark(Math.min(from, earlier.from), offset, time) : this;
     }
   }
 

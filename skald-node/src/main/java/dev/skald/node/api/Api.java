@@ -209,10 +209,12 @@ public final class Api implements Router {
     String key = in.parameter("key");
     boolean refuseInvalid = !key.isEmpty() && in.flag("refuseInvalid");
     String history = in.parameter("history");
-    Action start = await(
-        in,
-        body ->
-            new Request.Start(saga, body, waitMillis, trace, in.caller.name(), key, refuseInvalid));
+    Action start =
+        await(
+            in,
+            body ->
+                new Request.Start(
+                    saga, body, waitMillis, trace, in.caller.name(), key, refuseInvalid));
     return (body, done) -> {
       SinkRoutes.requireHistory(views, history);
       start.run(body, done);

@@ -62,7 +62,12 @@ final class SagaStream implements WebSocket.Listener {
   private final RequestMeters meters;
 
   SagaStream(
-      WebSocket socket, RequestHead handshake, Guard guard, Check history, Core core, RequestMeters meters) {
+      WebSocket socket,
+      RequestHead handshake,
+      Guard guard,
+      Check history,
+      Core core,
+      RequestMeters meters) {
     this.socket = socket;
     hurried = socket::hurried;
     this.handshake = handshake;

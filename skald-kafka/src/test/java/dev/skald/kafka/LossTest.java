@@ -1,0 +1,297 @@
+package dev.skald.kafka;
+
+import static dev.skald.kafka.Programs.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.model.catalog.Address;
+import dev.skald.model.wire.SinkMarks.Mark;
+import dev.skald.node.Skald;
+import dev.skald.testsupport.Ports;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where a sink goes on from, and with which records, once the cluster has lost some. */
+class LossTest extends Pipelines {
+  private static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name=" + FakeTopics.DEAD;
+
+  /** Has the sink apply a record in one history, and then meet another. */
+  private void loseFirstRecord(String sink, Path dir) throws Exception {
+    try (Skald before = Skald.embedded(Tape.app(), dir, Ports.freeRow());
+        Relay relay =
+            new Relay(
+                settings(
+                    "skald.urls=" + before.uri(),
+                    "skald.token=" + Files.readString(dir.resolve("n1/admin.tokens")).strip()))) {
+      Pipeline pipeline = pipeline("name=" + sink, "skald.urls=" + relay.url());
+      pipeline.add(record(4, now, sink, Tape.append(0)));
+      assertThat(safeOffset(pipeline, 5, LONG)).isEqualTo(5);
+
+      relay.cluster = settings();
+      pipeline.add(record(5, now, sink, Tape.append(1)));
+      assertThat(failure(pipeline)).contains("history");
+      pipeline.close();
+    }
+  }
+
+  /** Stands for a cluster that has lost the records from that offset on. */
+  private void keepMarks(String sink, long offset) throws Exception {
+    keepMarks(sink, new Mark(offset, now));
+  }
+
+  private static void keepMarks(String sink, Mark mark) throws Exception {
+    String list = SettledMarks.listOf(new SinkConfig(settings("name=" + sink)));
+    for (int hash = 0; hash < Address.HASHES; ) {
+      hash = ShardLists.endOf(shards().write(list, hash, Map.of("topic-0", mark)).get());
+    }
+  }
+
+  private String assertStaysStopped(String sink, long offset) throws Exception {
+    try (Pipeline restarted = pipeline("name=" + sink)) {
+      restarted.add(record(offset, now, sink, Tape.append(1)));
+      String failure = failure(restarted);
+      assertThat(failure).contains("history", "topic-0 is at offset " + offset);
+      assertThat(safeOffset(restarted, offset + 1, Duration.ZERO)).isEqualTo(offset);
+      assertThat(tape(sink).length()).isZero();
+      return failure;
+    }
+  }
+
+  @Test
+  void inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked(@TempDir Path dir)
+      throws Exception {
+    loseFirstRecord("restored", dir);
+    keepMarks("restored", 4);
+    assertThat(assertStaysStopped("restored", 5)).contains("topic-0=4");
+
+    // An operator skips a record, and then deletes the offsets of a sink that starts at the end.
+    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of(PARTITION, 6L));
+    assertStaysStopped("restored", 6);
+    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of());
+    assertStaysStopped("restored", 9);
+    // A mark may be of an earlier topic, so nobody goes on untold. Connect can fail to set an
+    // offset.
+    assertStaysStopped("restored", 4);
+    new SkaldSinkConnector().alterOffsets(settings("name=restored"), Map.of(PARTITION, 3L));
+    assertStaysStopped("restored", 5);
+
+    try (Pipeline rewound = pipeline("name=restored")) {
+      safeOffset(rewound, 3, Duration.ZERO); // A transaction's marker is at that offset.
+      rewound.add(record(4, now, "restored", Tape.append(0)));
+      rewound.add(record(5, now, "restored", Tape.append(1)));
+      assertThat(safeOffset(rewound, 6, LONG)).isEqualTo(6);
+    }
+    Pipeline later = pipeline("name=restored");
+    later.add(record(60, now, "restored", Tape.append(2)));
+    assertThat(safeOffset(later, 61, LONG)).isEqualTo(61);
+    assertThat(tape("restored")).isEqualTo(new Tape(3, 0));
+  }
+
+  @Test
+  void everyShardHearsHowFarAPartitionIsSettledAndNoMore() throws Exception {
+    Pipeline pipeline = pipeline();
+    pipeline.add(record(0, now, "marked", Tape.append(0)));
+    pipeline.add(record(1, now, "marked", "{")); // Its dead letter is never written.
+    pipeline.add(record(2, now, "marked2", Tape.append(0)));
+    String list = SettledMarks.listOf(new SinkConfig(settings()));
+
+    eventually(
+        "the marks",
+        () ->
+            pipeline.awaitRoom(Duration.ZERO)
+                && tape("marked2").length() == 1
+                && shards().common(list).equals(Map.of("topic-0", new Mark(1, now))));
+    assertThat(shards().highest(list)).containsExactly(Map.entry("topic-0", new Mark(1, now)));
+  }
+
+  @Test
+  void onePartitionsRewindAdmitsNoOther(@TempDir Path dir) throws Exception {
+    loseFirstRecord("halfway", dir);
+    TopicPartition other = new TopicPartition("topic", 1);
+    try (Pipeline rewound = pipeline("name=halfway")) {
+      rewound.settled(Map.of(other, new OffsetAndMetadata(0)), Duration.ZERO);
+      eventually("its admission", () -> rewound.admits(other));
+    }
+    assertStaysStopped("halfway", 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void withNoMarksAPartitionGoesOnFromItsBeginningOrWithLeave(int first, @TempDir Path dir)
+      throws Exception {
+    String sink = "afresh" + first;
+    loseFirstRecord(sink, dir);
+    String leave = first == 0 ? "" : lastWord(assertStaysStopped(sink, first));
+    Pipeline pipeline = pipeline("name=" + sink, "skald.allow.loss=" + leave);
+    pipeline.add(record(first, now, sink, Tape.append(0)));
+    assertThat(safeOffset(pipeline, first + 1, LONG)).isEqualTo(first + 1);
+    assertThat(tape(sink).length()).isOne();
+  }
+
+  private static void setOffset(String sink, long offset) {
+    new SkaldSinkConnector().alterOffsets(settings("name=" + sink), Map.of(PARTITION, offset));
+  }
+
+  /** Stands for a restored cluster, in which the sink has those marks. */
+  private String restoredWith(Mark mark) throws Exception {
+    String sink = settings().get("name");
+    beginInAnotherHistory(sink);
+    keepMarks(sink, mark);
+    return sink;
+  }
+
+  private void assertGoesOn(String sink, long offset, String... more) {
+    setOffset(sink, offset);
+    Pipeline pipeline = pipeline(more);
+    pipeline.add(record(offset, now, sink, Tape.append(0)));
+    assertThat(safeOffset(pipeline, offset + 1, LONG)).isEqualTo(offset + 1);
+    assertThat(tape(sink).length()).isOne();
+  }
+
+  @Test
+  void aMarkSaysWhereItsRunOfOffsetsBegan() throws Exception {
+    String list = SettledMarks.listOf(new SinkConfig(settings()));
+    // Each is a task's first offset, and where its mark begins: a restart, a skip, and a rewind.
+    for (long[] run : new long[][] {{2, 2}, {3, 2}, {5, 5}, {1, 1}}) {
+      try (Pipeline pipeline = pipeline()) {
+        pipeline.add(record(run[0], now, "runs", Tape.append(0)));
+        assertThat(safeOffset(pipeline, run[0] + 1, LONG)).isEqualTo(run[0] + 1);
+        Map<String, Mark> expected = Map.of("topic-0", new Mark(run[1], run[0] + 1, now));
+        eventually("the mark", () -> shards().common(list).equals(expected));
+      }
+    }
+  }
+
+  @Test
+  void noOffsetIsSafeBeyondRecordsThatALostRewindMayHaveApplied() throws Exception {
+    String sink = restoredWith(new Mark(2, 4, now));
+    setOffset(sink, 4);
+    assertThat(assertStaysStopped(sink, 4)).contains("are safe: {}", "a skip: {topic-0=4}");
+    assertGoesOn(sink, 0);
+  }
+
+  @Test
+  void recordsThatLeftTheTopicBeforeTheMarkBeganAreNoGap() throws Exception {
+    topics.first = 2;
+    assertGoesOn(restoredWith(new Mark(2, 4, now)), 4);
+  }
+
+  @Test
+  void aMarkProvesNothingOfATopicThatWasMadeAgain() throws Exception {
+    String sink = restoredWith(new Mark(3, now - 1));
+    topics.add(record(0, now, sink, Tape.append(0)));
+    setOffset(sink, 3);
+    assertThat(assertStaysStopped(sink, 3)).contains("are safe: {topic-0=0}");
+    assertGoesOn(sink, 0);
+  }
+
+  @Test
+  void lostRecordsThatHaveLeftTheTopicAreGivenUpOnlyWithLeave() throws Exception {
+    String sink = restoredWith(new Mark(2, now));
+    topics.first = 3;
+    setOffset(sink, 2);
+    assertStaysStopped(sink, 2);
+    setOffset(sink, 3);
+    String status = assertStaysStopped(sink, 3);
+    assertThat(status).contains("read again: {topic-0=3}");
+
+    String leave = "skald.allow.loss=" + lastWord(status);
+    try (Pipeline outOfRange = pipeline(leave)) {
+      safeOffset(outOfRange, 2, Duration.ZERO);
+      assertThat(failure(outOfRange)).contains("has left the topic");
+    }
+    assertGoesOn(sink, 3, leave);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"skald.object=tape", "skald.saga=splice"})
+  void aDeadLetterOfTheLostTimeStaysOneThroughEveryReplay(String target) throws Exception {
+    String sink = restoredWith(new Mark(0, now));
+    boolean sagas = target.contains("saga");
+    List<SinkRecord> records = new ArrayList<>();
+    for (int n = 0; n < 3; n++) {
+      String value = sagas ? "{\"tape\":\"" + sink + "\",\"by\":1}" : Tape.append(n);
+      records.add(record(n, now, sagas ? sink + "-" + n : sink, value));
+    }
+    records.forEach(topics::add);
+    topics.addDeadLetter(records.get(0), "another sink");
+    topics.addDeadLetter(record(1, now - 1, "an earlier topic's", "{}"), sink);
+    topics.addDeadLetter(records.get(2), sink);
+    String[] settings = {"skald.object=", sagas ? "skald.handler=" : target, target, DEAD_LETTERS};
+
+    assertThat(replay(records.subList(0, 1), settings)).isEmpty(); // The task then moves.
+    assertThat(replay(records, settings)).singleElement().asString().contains("has lost");
+    assertThat(replay(records, Arrays.copyOf(settings, 3))).hasSize(1);
+    eventually("the others' effects", () -> tape(sink).length() == 2);
+  }
+
+  @Test
+  void aDeadLetterThatNamesNoRecordStopsTheSinkAtItsLike() throws Exception {
+    String sink = restoredWith(new Mark(0, now));
+    List<SinkRecord> records = appends(sink, 0, 9, 1);
+    records.forEach(topics::add);
+    topics.addDeadLetter(records.get(1), "");
+    try (Pipeline pipeline = pipeline(DEAD_LETTERS)) {
+      records.forEach(pipeline::add);
+      assertThat(failure(pipeline)).contains("offset 1 of topic-0", "A dead letter");
+    }
+    assertThat(tape(sink)).isEqualTo(new Tape(1, 0));
+
+    Pipeline skipped = pipeline(DEAD_LETTERS);
+    skipped.add(records.get(2));
+    assertThat(safeOffset(skipped, 3, LONG)).isEqualTo(3);
+    assertThat(tape(sink)).isEqualTo(new Tape(2, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transforms=rekey", "skald.handler=add"})
+  void lostRecordsFromBeforeAChangeReturnUnderTheSettingsOfTheirTime(String change)
+      throws Exception {
+    String sink = restoredWith(new Mark(1, now));
+    String old = new SinkConfig(noted(settings())).digest();
+    String changed = new SinkConfig(settings(change)).digest();
+    String leave =
+        "skald.allow.change="
+            + ChangeLeave.at(old, changed, Map.of("topic-0", new Mark(2, now))).text();
+    setOffset(sink, 1);
+    for (String given : List.of(leave, "skald.allow.change=")) {
+      try (Pipeline early = start(settings(change, given))) {
+        early.add(record(1, now, sink + "new", Tape.append(9)));
+        assertThat(failure(early)).contains("Put those back");
+      }
+    }
+
+    try (Pipeline back = start(settings(leave))) {
+      back.add(record(1, now, sink, Tape.append(0)));
+      back.add(record(2, now, sink, Tape.append(9)));
+      assertThat(failure(back)).contains("make that change again");
+      assertThat(safeOffset(back, 3, Duration.ZERO)).isEqualTo(2);
+    }
+    Pipeline again = start(settings(change, leave));
+    again.add(record(2, now, sink + "new", Tape.append(0)));
+    assertThat(safeOffset(again, 3, LONG)).isEqualTo(3);
+    assertThat(List.of(tape(sink), tape(sink + "new"))).containsOnly(new Tape(1, 0));
+  }
+
+  @Test
+  void aChangeAndItsReversalAreNotLostUnseen() throws Exception {
+    String sink = restoredWith(new Mark(1, now));
+    String digest = new SinkConfig(noted(settings())).digest();
+    ChangeLeave back = ChangeLeave.at("0", digest, Map.of("topic-0", new Mark(2, now)));
+    setOffset(sink, 1);
+
+    assertThat(failure(start(settings("skald.allow.change=" + back.text()))))
+        .contains("Put those back");
+  }
+}
