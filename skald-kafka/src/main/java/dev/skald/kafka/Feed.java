@@ -3,6 +3,7 @@ package dev.skald.kafka;
 import dev.skald.client.HttpCall;
 import dev.skald.client.Transport;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -41,12 +42,14 @@ final class Feed {
     }
   }
 
-  private record Answer(List<Entry> entries, List<String> next, boolean caughtUp) {
+  private record Answer(
+      List<Entry> entries, List<String> next, boolean caughtUp, boolean afterLoss) {
     static Answer of(JsonNode page) {
       return new Answer(
           page.required("entries").valueStream().map(Entry::of).toList(),
           Feed.next(page),
-          page.path("caughtUp").asBoolean(false));
+          page.path("caughtUp").asBoolean(false),
+          page.path("afterLoss").asBoolean(false));
     }
   }
 
@@ -55,6 +58,10 @@ final class Feed {
   private final Transport transport;
   private final String type;
   private final Set<String> place = new LinkedHashSet<>();
+
+  /** Those of {@link #place} beyond which an earlier task may have written, and not saved it. */
+  private final Set<String> behind = new HashSet<>();
+
   private final Queue<Cursor> resting =
       new PriorityQueue<>((a, b) -> Long.signum(a.dueNanos - b.dueNanos));
   private final BlockingQueue<Page> arrived = new LinkedBlockingQueue<>();
@@ -64,6 +71,7 @@ final class Feed {
     this.transport = transport;
     this.type = type;
     place.addAll(cursors);
+    behind.addAll(cursors);
     cursors.forEach(cursor -> follow(cursor, "", 0));
   }
 
@@ -80,6 +88,11 @@ final class Feed {
   /** The cursors just after all the entries that {@link #read} has returned. */
   List<String> place() {
     return List.copyOf(place);
+  }
+
+  /** For a task whose records are saved together with their place. */
+  void trustSavedPlace() {
+    behind.clear();
   }
 
   /** Waits briefly, and returns the entries of whichever pages have come. */
@@ -130,6 +143,16 @@ final class Feed {
   private void take(Page page, List<Entry> entries) throws InterruptedException {
     try {
       Answer answer = page.answer.get();
+      if (behind.remove(page.cursor.text)) {
+        if (answer.afterLoss) {
+          throw new ConnectException(
+              ("Skald may have lost changes to %s that an earlier task wrote after it last saved its"
+                      + " place, so the topic may have changes that never happened. As after a 410,"
+                      + " stop the connector, delete its offsets, resume it and export again")
+                  .formatted(type));
+        }
+        behind.addAll(answer.caughtUp ? List.of() : answer.next);
+      }
       entries.addAll(answer.entries);
       place.remove(page.cursor.text);
       place.addAll(answer.next);

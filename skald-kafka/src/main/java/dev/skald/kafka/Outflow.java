@@ -43,6 +43,11 @@ final class Outflow {
     waves.add(wave);
   }
 
+  /** It is known once a record has been written. */
+  boolean isTransactional() {
+    return transactional;
+  }
+
   boolean isEmpty() {
     return waves.isEmpty();
   }

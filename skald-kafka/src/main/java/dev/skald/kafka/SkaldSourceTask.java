@@ -107,6 +107,9 @@ public final class SkaldSourceTask extends SourceTask {
   }
 
   private void follow(Feed changes) throws InterruptedException {
+    if (outflow.isTransactional()) {
+      changes.trustSavedPlace();
+    }
     List<Feed.Entry> entries = changes.read();
     if (entries.isEmpty() && System.nanoTime() - heartbeatAt < 0) {
       return;

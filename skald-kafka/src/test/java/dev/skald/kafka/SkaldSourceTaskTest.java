@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -21,6 +22,8 @@ import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The source without transactions, where Connect may save the offset of any record that it sent.
@@ -71,11 +74,11 @@ class SkaldSourceTaskTest extends EmbeddedNode {
     return task(type, "transforms=");
   }
 
-  private SkaldSourceTask task(String type, String transforms) {
+  private SkaldSourceTask task(String type, String other) {
     SkaldSourceTask task = new SkaldSourceTask();
     task.initialize(new Context());
     task.start(
-        settings("topic=out", "skald.heartbeat.interval.ms=1", "skald.object=", type, transforms));
+        settings("topic=out", "skald.heartbeat.interval.ms=1", "skald.object=", type, other));
     tasks.add(task);
     return task;
   }
@@ -205,6 +208,32 @@ class SkaldSourceTaskTest extends EmbeddedNode {
     SkaldSourceTask task = task();
     saved = heartbeat(task);
     eventually("a later place", () -> !heartbeat(task).equals(saved));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLossFailsATaskThatCannotKnowWhatTheLastOneWrote(boolean exactlyOnce) throws Exception {
+    transactions = exactlyOnce;
+    saved = heartbeat(task());
+    try (Relay relay = new Relay(settings())) {
+      SkaldSourceTask running = task("skald.object=tape", "skald.urls=" + relay.url());
+      append("survivor" + exactlyOnce, 0);
+      poll(running, "out", 1);
+      Set<String> first = Set.of(saved.get("cursors").toString().split(" "));
+      eventually(
+          "every shard's page",
+          () -> first.stream().noneMatch(heartbeat(running).get("cursors").toString()::contains));
+      relay.answers = json -> json.replace("\"caughtUp\"", "\"afterLoss\":true,\"caughtUp\"");
+      append("survivor" + exactlyOnce, 1);
+      assertThat(number(poll(running, "out", 1).getFirst())).isEqualTo(2);
+
+      SkaldSourceTask restarted = task("skald.object=tape", "skald.urls=" + relay.url());
+      if (exactlyOnce) {
+        assertThat(number(poll(restarted, "out", 1).getFirst())).isOne();
+      } else {
+        assertThatThrownBy(() -> poll(restarted, "out", 1)).hasMessageContaining("export again");
+      }
+    }
   }
 
   @Test

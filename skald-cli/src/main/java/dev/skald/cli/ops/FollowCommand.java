@@ -71,6 +71,11 @@ final class FollowCommand extends RemoteCommand {
     out().endTornLine();
     for (int i = 0; i < cursors.size(); ) {
       JsonNode page = cluster.send(changes.page(cursors.get(i), Paging.LARGEST_PAGE)).join();
+      if (page.path("afterLoss").asBoolean(false)) {
+        err()
+            .line(
+                "skald: the cluster may have lost changes. If a run has crashed since the last that ended, export again");
+      }
       // The entries go first, so a crash can repeat them but never lose them.
       if (!out().jsonLines(page.path("entries"))) {
         return fail(FAILED, 500, "the output could not be written");

@@ -127,6 +127,7 @@ public final class ChangeFeed {
 
     long unreadKept = batch < open ? kept : retention.toMillis();
     long mark = journal.provenance.markBefore(firstUntouched(batch, page.within));
+    int era = context.lastLed.era();
     List<String> next = new ArrayList<>();
     next.add(
         new FeedCursor(
@@ -139,17 +140,22 @@ public final class ChangeFeed {
                 history,
                 mark,
                 page.since,
-                page.withStates && context.rows.writes(Format.V7))
+                page.withStates && context.rows.writes(Format.V7),
+                context.rows.writes(Format.V7) ? era : FeedCursor.NO_ERA)
             .encode());
     if (end < cursor.to()) { // The shard has split, and the upper half needs a cursor of its own.
       next.add(asked.startingAt(end).encode());
     }
-    return Response.ok(
+    JsonObject answer =
         new JsonObject()
             .array("entries", page.entries)
             .json("next", Json.write(next))
-            .json("caughtUp", Json.write(batch == open && next.size() == 1))
-            .toBytes());
+            .json("caughtUp", Json.write(batch == open && next.size() == 1));
+    // The cursor is sound, but a reader that has gone back to it may have read further before.
+    if (asked.era() != FeedCursor.NO_ERA && asked.era() < era) {
+      answer.json("afterLoss", Json.write(true));
+    }
+    return Response.ok(answer.toBytes());
   }
 
   private static long firstUntouched(long batch, long within) {
@@ -286,7 +292,8 @@ public final class ChangeFeed {
         history,
         mark,
         cursor.since(),
-        cursor.withStates());
+        cursor.withStates(),
+        cursor.era());
   }
 
   public static FeedCursor decode(String text) throws Failure {

@@ -195,7 +195,10 @@ public final class OpenApi {
             "next",
             described("array", "The cursors that replace the one given.")
                 .set("items", Schemas.typed("string")))
-        .set("caughtUp", Schemas.typed("boolean"));
+        .set("caughtUp", Schemas.typed("boolean"))
+        .set(
+            "afterLoss",
+            described("boolean", "True if entries that followed the cursor may have been lost."));
     operation("get", "/v1/changes/" + type, type, "changes", summary)
         .parameters("feedCursor", "feedFrom", "limit")
         .answers(200, "One shard's next entries.", page)

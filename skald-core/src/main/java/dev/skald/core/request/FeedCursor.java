@@ -22,6 +22,7 @@ import dev.skald.model.wire.Output;
  *     none
  * @param since entries that are dated before this are passed over, until one has been read. Or 0.
  * @param withStates whether a build that adds states to the feed has served its reader
+ * @param era its shard's when it was made, or {@link #NO_ERA}
  */
 public record FeedCursor(
     int from,
@@ -33,9 +34,13 @@ public record FeedCursor(
     long history,
     long mark,
     long since,
-    boolean withStates) {
+    boolean withStates,
+    int era) {
   /** Stands for whichever batch is being filled, or with {@link #since}, for that time's. */
   public static final long NOW = 0;
+
+  /** The era of a cursor that no shard of format 7 has made. */
+  public static final int NO_ERA = -1;
 
   public static FeedCursor atNow(ShardSpec shard) {
     return at(shard.id(), shard.end(), 0);
@@ -43,7 +48,7 @@ public record FeedCursor(
 
   /** At that time in epoch milliseconds, or with 0, at the present. */
   public static FeedCursor at(int from, int to, long since) {
-    return new FeedCursor(from, to, NOW, 0, 0, 0, 0, 0, since, false);
+    return new FeedCursor(from, to, NOW, 0, 0, 0, 0, 0, since, false, NO_ERA);
   }
 
   /** Throws MalformedException unless {@link #encode} could have given this. */
@@ -62,9 +67,11 @@ public record FeedCursor(
             in.i64(),
             in.remaining() > 0 ? in.i64() : 0,
             since,
-            fields.has(Field.FEED_STATES));
+            fields.has(Field.FEED_STATES),
+            (int) fields.number(Field.FEED_ERA) - 1);
     if (in.remaining() > 0
         || cursor.from >= cursor.to
+        || cursor.era < NO_ERA
         || cursor.to > Topology.HASHES
         || (cursor.batch | cursor.within | cursor.time | cursor.retentionMillis | since) < 0) {
       throw new MalformedException("not a feed's cursor");
@@ -79,6 +86,7 @@ public record FeedCursor(
                 Fields.NONE
                     .with(Field.FEED_WITHIN, within)
                     .with(Field.FEED_STATES, withStates)
+                    .with(Field.FEED_ERA, era + 1L)
                     .with(Field.FEED_SINCE, since));
     out.varint(from).varint(to).varint(batch).varint(time);
     out.varint(retentionMillis).i64(history);
@@ -88,6 +96,6 @@ public record FeedCursor(
   /** The same place, for the hashes from {@code hash} on. */
   public FeedCursor startingAt(int hash) {
     return new FeedCursor(
-        hash, to, batch, within, time, retentionMillis, history, mark, since, withStates);
+        hash, to, batch, within, time, retentionMillis, history, mark, since, withStates, era);
   }
 }

@@ -419,7 +419,8 @@ class FindingTest {
                 at.history(),
                 0,
                 0,
-                false)
+                false,
+                FeedCursor.NO_ERA)
             .encode();
     addOneByOne("early", 20);
     cluster.time().runFor(120_000); // They are checkpointed.
