@@ -27,7 +27,7 @@ No record waits for a mark. A task walks the shards with one write at a time and
 Where there is no mark, nothing can be proved: the backup is older than the sink or than format 7. The operator then gives an explicit leave for that one history. 
 
 At first a partition whose offset was within the marks went on by itself, and `alterOffsets` did nothing. An independent tester then lost records in silence after [a rewind](bugs/restore-hides-lost-backfill.md) and after [a topic was made again](bugs/restore-hides-remade-topics-loss.md).
-A restored cluster can't know that offsets went backwards in the time that it lost. So a partition now needs both the marks and an offset that the operator has set.
+A restored cluster can't know that offsets went backwards in the time that it lost. So a partition now needs both the marks and an offset that the operator has set, and the marks are [checked against the topic](sink-rewinds.md).
 
 ## At a change of settings
 
@@ -54,7 +54,6 @@ An object knows a record again under any handler, so a change of handlers alone 
 
 ## What remains
 
-- A sink whose topic was made again keeps the old topic's furthest offset, and can't be changed until it passes that. A new name mends it.
 - A floor tells a remade topic's records by their timestamps. It would pass over those that a producer dates before the change.
 - It would not pass over a last dead letter whose timestamp is later than the worker's clock was at its mark.
 - A worker that was frozen with a batch in hand can send it after the change is granted.

@@ -8,4 +8,4 @@
 
 **Cost.** On a cluster that has had a loss, a new sink that does not begin at offset 0 needs `skald.allow.loss` once, where it needed two deletions.
 
-**Tests.** `PipelineTest.inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked` and `withNoMarksAPartitionGoesOnFromItsBeginningOrWithLeave`, and the check of this name.
+**Tests.** `LossTest.inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked` and `withNoMarksAPartitionGoesOnFromItsBeginningOrWithLeave`, and the check of this name.

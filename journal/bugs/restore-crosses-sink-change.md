@@ -20,4 +20,8 @@ The leave names neither the history nor the offsets that it was given for.
 
 **Test.** `checks/finds/restore-crosses-sink-change`.
 
-**Open.**
+**Fix.** The leave [names the offsets of its change](../sink-rewinds.md#a-change-in-the-time-that-was-lost). After a loss no change is granted until the old settings have caught up to them, and the old settings stop there. The second sibling remains: it stalls, and loses nothing unasked.
+
+**Cost.** The leave grows by about 20 characters for each partition.
+
+**Tests.** `LossTest.lostRecordsFromBeforeAChangeReturnUnderTheSettingsOfTheirTime` and `aChangeAndItsReversalAreNotLostUnseen`. `checks/finds/sink-recovers-by-the-manual` follows the steps to their end.

@@ -17,5 +17,10 @@
 
 **Test.** `checks/finds/restore-hides-lost-backfill`.
 
-**Mended in part.** The task now stops after every loss until an offset has been set, as in 0.6.0, and `PipelineTest.inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked` shows that.
-**Open:** the offset that its status calls safe is still too high here. The status and the manual name this case, since the restored cluster has nothing to tell it by.
+**Tried first.** The task stopped after every loss until an offset had been set, and its status warned of this case. The offset that it called safe was still too high.
+
+**Fix.** A mark [says where its run of offsets began](../sink-rewinds.md#what-a-mark-proves). If the topic still has earlier records, no later offset is called safe. The operator goes back to the topic's start, or gives leave.
+
+**Cost.** Eight bytes in each mark. Until the records before a skip or a late start leave the topic, a loss needs `skald.allow.loss`.
+
+**Tests.** `LossTest.aMarkSaysWhereItsRunOfOffsetsBegan`, `noOffsetIsSafeBeyondRecordsThatALostRewindMayHaveApplied` and `recordsThatLeftTheTopicBeforeTheMarkBeganAreNoGap`.

@@ -18,5 +18,10 @@ The manual asks for a new name after that only under "Changing a sink", and the 
 
 **Test.** `checks/finds/restore-hides-remade-topics-loss`.
 
-**Mended in part.** The task now stops after every loss until an offset has been set, as in 0.6.0, and `PipelineTest.inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked` shows that.
-**Open:** the offset that its status calls safe is still too high here. The status and the manual name this case, since the restored cluster has nothing to tell it by.
+**Tried first.** The task stopped after every loss until an offset had been set, and its status warned of this case. The offset that it called safe was still too high.
+
+**Fix.** A mark [covers no record that is dated after it](../sink-rewinds.md#what-a-mark-proves), as a floor already did not. The sink asks the broker for the first such record.
+
+**Cost.** A few requests to the broker for each partition, after a loss.
+
+**Test.** `LossTest.aMarkProvesNothingOfATopicThatWasMadeAgain`.

@@ -8,4 +8,8 @@
 
 **Siblings** (read). `assume-lost` does the same, and so does a record that only a later build accepts.
 
-**Open.** A fix must learn the dead letters from Kafka, which is the only place that still has them. The check is `checks/finds/rewind-applies-dead-letters`.
+**Fix.** Before a replay the sink [reads its dead-letter topic](../sink-rewinds.md#dead-letters). A record that a dead letter's headers name is refused in Skald again. One that only looks like a dead letter stops the sink, which names it.
+
+**Cost.** After a loss, each task reads the dead-letter topic, and reads the replayed records twice if any dead letter could be among them.
+
+**Tests.** `LossTest.aDeadLetterOfTheLostTimeStaysOneThroughEveryReplay`, for calls and starts, and `aDeadLetterThatNamesNoRecordStopsTheSinkAtItsLike`. `ConnectorsIT` has a real worker, as do `checks/finds/rewind-applies-dead-letters` and `sink-recovers-by-the-manual`.

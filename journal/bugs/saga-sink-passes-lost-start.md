@@ -16,4 +16,9 @@
 
 **Test.** `checks/finds/saga-sink-passes-lost-start`.
 
-**Open.**
+**Fix.** A start names its history, as a batch does. A stream names it as it opens, and the node checks it at every message. The sibling was no bug: `Gateway.isOfEarlierHistory` fails a request that waits there across a change of history.
+The sink still asks for the history before each batch, since a node of 0.6.0 ignores the name. Sending each start only once would have narrowed the race, but not closed it.
+
+**Cost.** One comparison for each message on a stream.
+
+**Test.** `SagaStreamTest.aStartForAnotherHistoryNeverReachesTheCore`, on the stream and off it.

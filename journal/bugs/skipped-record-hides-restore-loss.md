@@ -8,5 +8,5 @@
 
 **Cost.** Up to 50 small writes a second for each busy task. A rewind to exactly the first lost record can be refused if the marks lagged, and the status then names the offset to use.
 
-**Tests.** `PipelineTest.inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked` and `everyShardHearsHowFarAPartitionIsSettledAndNoMore`, and the check of this name.
+**Tests.** `LossTest.inAnotherHistoryAPartitionGoesOnOnlyFromAnOffsetThatTheClusterHasMarked` and `everyShardHearsHowFarAPartitionIsSettledAndNoMore`, and the check of this name.
 They replace the test that any offset which was set admits its partition.

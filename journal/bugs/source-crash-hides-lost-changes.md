@@ -16,4 +16,10 @@
 
 **Test.** `checks/finds/source-crash-hides-lost-changes`.
 
-**Open.**
+**Fix.** A cursor carries its shard's era, which grows whenever that shard may have lost commits. A page says `afterLoss` if its cursor's era has passed. A task fails at such a page unless it has transactions, or had already caught up on that cursor, and so had read all that any earlier task wrote. `skald follow` prints a warning, since it can't tell whether its last run crashed.
+
+We first meant to save the cluster's history with the offset. But a source's token can't ask for it, a task would have had to poll for it, and a loss on any shard would have stopped every source.
+
+**Cost.** Two bytes in a cursor, from format 7. Without exactly-once support, a source that was stopped or behind at `assume-lost` needs a new export even if its topic is right.
+
+**Tests.** `FeedAfterLossTest`, and `SkaldSourceTaskTest.aLossFailsATaskThatCannotKnowWhatTheLastOneWrote`.

@@ -18,4 +18,8 @@ So [deleted-offsets-skip-lost-records](deleted-offsets-skip-lost-records.md) has
 
 **Test.** `checks/finds/trimmed-rewind-skips-records`.
 
-**Open.**
+**Fix.** The sink [asks the broker](../sink-rewinds.md#asking-kafka) where the topic begins. An offset before that is refused, even with leave. If the marks end before it, the status says that records may be lost for good, and asks for leave.
+
+**Cost.** A few requests to the broker for each partition, after a loss.
+
+**Test.** `LossTest.lostRecordsThatHaveLeftTheTopicAreGivenUpOnlyWithLeave`, for both siblings.

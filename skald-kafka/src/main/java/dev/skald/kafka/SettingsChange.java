@@ -46,7 +46,9 @@ record SettingsChange(
       throws Objection, ExecutionException, InterruptedException {
     // A note that holds no digest was made after a loss, for a sink that had none.
     boolean changed = !last.equals(digest) && SinkConfig.isDigest(last);
-    boolean mayHaveLostChange = loss != null && config.changeLeave.to().equals(digest);
+    ChangeLeave leave = config.changeLeave;
+    boolean mayHaveLostChange =
+        loss != null && leave.to().equals(digest) && !leave.offsets().isEmpty();
     if (!changed && !mayHaveLostChange) {
       return;
     }
