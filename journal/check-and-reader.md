@@ -31,6 +31,6 @@ An absent field gets its value at every read, so that value is part of the store
 | A new field of the manifest | 0.6.0 reads an announcement strictly, and would refuse it. |
 | **Notes beside the initial state's paths, compared with the running builds** | Chosen. 0.6.0 passes over them, and no history is needed. |
 
-A hash of a default's whole JSON would refuse a default whose record gains a field, so each place within it has its own. A zero has no note, so most manifests are as they were. Null and zero are therefore not told apart.
+A hash of a default's whole JSON would refuse a default whose record gains a field, so each place within it has its own. A zero has no note, so most manifests are as they were. A null has one, since [a tester found that they differ](bugs/widened-field-changes-default.md). A restart has no check, so [each shard also keeps a state's first values](bugs/setting-changes-stored-states.md).
 
 An initial state may come of the clock, and then no two nodes report the same manifest. So a build's identity leaves the notes out.

@@ -10,7 +10,7 @@
 
 **Rejected.** Dropping the fields when a turn returns the initial state would guess what the handler meant, and lose a newer build's data in mid-roll.
 
-**Still open.** After a rollback, a forced deploy, a stopped cluster's upgrade or a removal under 0.6.0, the field stays unseen and the metric passes. The operator can add an `Unknown`, or a migration whose old type has the field.
+After a rollback, a forced deploy or a stopped cluster's upgrade, the metric still passed. [A second fix](dropped-unknown-hides-field.md) holds it back.
 
 Three cases of `DeploysTest` went back to a build that had never run. They now begin on it.
 

@@ -229,7 +229,9 @@ final class Node {
     uri = listen(transport);
     cleanUp.push(keepHouse(certificates, views.cluster)::shutdownNow);
     addMeters(transport.counters(), certificates);
-    metrics.gauge("skald.erased.before.seconds", () -> storage.erasedBefore() / 1000);
+    metrics.gauge(
+        "skald.erased.before.seconds",
+        () -> clusterMap.agreement().erasedBefore(storage.erasedBefore()) / 1000);
     metrics.gauge("skald.erase.within.seconds", config.eraseWithin()::toSeconds);
     if (training) {
       warmUp.finish();

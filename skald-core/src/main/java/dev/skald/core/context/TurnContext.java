@@ -26,6 +26,7 @@ public sealed class TurnContext extends BatchContext permits Context {
   public final Counters counters;
   public final Pauses pauses;
   public final UserCode user;
+  public final StateReaders states;
 
   private final Supplier<Agreement> agreement;
 
@@ -44,6 +45,7 @@ public sealed class TurnContext extends BatchContext permits Context {
     durations = observer.durations();
     this.counters = counters;
 
+    states = new StateReaders(rows);
     pauses = new Pauses(rows, slowCode, time::now);
     user =
         new UserCode(

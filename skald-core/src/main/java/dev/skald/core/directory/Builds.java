@@ -137,7 +137,8 @@ public final class Builds {
                 old.keys(),
                 Set.of(),
                 old.placements(),
-                old.routes());
+                old.routes(),
+                old.hiddenSince());
         rows.put(key, new Row.Raw(open.writeTo(new Output(16)).toBytes()));
       } else if (kind == NODE || kind == BUILD || kind == NEXT || kind == RETENTION) {
         rows.delete(key);
@@ -302,10 +303,26 @@ public final class Builds {
             keys,
             outdated,
             placed,
-            routes);
+            routes,
+            format < Format.V7 ? 0 : hiddenSince(nodes));
     if (!now.equals(agreement)) {
       agree(now.revised(now.revision() + 1, placed, routes));
     }
+  }
+
+  private long hiddenSince(Set<Integer> nodes) {
+    List<Set<String>> hidden =
+        buildsOf(nodes).stream()
+            .map(build -> allWritten.fieldsKeptUnseenBy(build.schema()))
+            .toList();
+    if (hidden.stream().allMatch(Set::isEmpty)) {
+      return 0;
+    } else if (hidden.stream().noneMatch(Set::isEmpty)) {
+      LOG.warn(
+          "Erasure is held back, since no handler can see or erase {}. Deploy a build that has those fields, an Unknown or a migration, and then repeat the erasures made since skald_erased_before_seconds.",
+          hidden.getFirst());
+    }
+    return agreement.hiddenSince() != 0 ? agreement.hiddenSince() : Math.max(1, context.passed());
   }
 
   private Set<Integer> outdated(Set<Integer> nodes) {

@@ -83,6 +83,7 @@ public final class Leader {
     this.context = context;
     this.unreadableWork = unreadableWork;
     StoredPlacements.admit(context.catalog, context.rows);
+    context.states.load(context.catalog);
     cutter = new Cutter(context);
     journal = new Journal(context);
     outbox = new Outbox(context, context.env.leaders(), cutter::topology);
@@ -443,6 +444,7 @@ public final class Leader {
     sagas.tick();
     indexes.tick();
     buildChange.tick();
+    context.states.save();
     lostWrites.tick();
     dispatcher.callRelease.tick();
     dispatcher.watchers.tick();

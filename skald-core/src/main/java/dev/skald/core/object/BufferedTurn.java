@@ -131,7 +131,7 @@ final class BufferedTurn implements Turn<Object> {
   }
 
   Object readState(ObjectModel model, int version, byte[] stored) {
-    return model.read(version, stored, unknownFields);
+    return context.states.read(model, version, stored, unknownFields);
   }
 
   /** The turn's last write, since only then is it known that it would erase nothing. */

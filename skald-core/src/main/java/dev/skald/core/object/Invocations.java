@@ -348,7 +348,8 @@ final class Invocations {
     ObjectRow object = ObjectRow.load(context.rows, address);
     try {
       ObjectModel model = ObjectEngine.model(context, address.type());
-      context.user.runFirmly(address, () -> model.read(object.version, object.state));
+      context.user.runFirmly(
+          address, () -> context.states.read(model, object.version, object.state, null));
       context.stalledWork.clear(address, StalledWork.Kind.STATE, "");
     } catch (Failure failure) {
       list(address, failure);

@@ -64,7 +64,8 @@ public final class ObjectReader implements Owners {
   }
 
   private byte[] show(ObjectModel model, Address object, int version, byte[] state) throws Failure {
-    return context.user.show(object, () -> model.show(model.read(version, state)));
+    return context.user.show(
+        object, () -> model.show(context.states.read(model, version, state, null)));
   }
 
   public Response find(Search.Objects search, String cursor, int limit) throws Failure {
@@ -108,7 +109,8 @@ public final class ObjectReader implements Owners {
       return Owners.Reading.NOTHING;
     }
     return new Owners.Reading(
-        context.user.read(owner, () -> model.file(object.version, object.state)), NEVER);
+        context.user.read(owner, () -> context.states.file(model, object.version, object.state)),
+        NEVER);
   }
 
   @Override
@@ -186,14 +188,14 @@ public final class ObjectReader implements Owners {
   }
 
   /**
-   * A follower gets each state once, so it also gets the fields that only another build has, as
-   * they are stored. Its scope shows it stored forms anyway. If they lie deeper, it must wait.
+   * A follower gets each state once, so it also gets the fields that only another build has. If
+   * this build's turns wait for such a field, so does the follower.
    */
   private byte[] showWhole(ObjectModel model, Address object, int version, byte[] state)
       throws Failure {
     UnknownFields unknown = new UnknownFields();
     byte[] whole =
-        context.user.show(object, () -> model.show(model.read(version, state, unknown), unknown));
+        context.user.show(object, () -> context.states.showWhole(model, version, state, unknown));
     if (unknown.anyLost()) {
       throw Failure.duringDeploy(
           "the feed's next state of " + object.type() + " has a field that needs another build");

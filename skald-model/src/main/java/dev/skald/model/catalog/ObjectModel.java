@@ -6,8 +6,7 @@ import dev.skald.api.Keyed;
 import dev.skald.api.Message;
 import dev.skald.api.ObjectType;
 import dev.skald.model.json.Codec;
-import dev.skald.model.json.Json;
-import dev.skald.model.json.RecordField;
+import dev.skald.model.json.ShownFields;
 import dev.skald.model.value.Immutability;
 import dev.skald.model.value.Stored;
 import dev.skald.model.value.UnknownFields;
@@ -23,18 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One object type: its handlers, and how its state is stored. */
 public final class ObjectModel {
-  /** The names of a state's derived properties, which an answer may leave out. */
-  private static final ClassValue<List<String>> DERIVED =
-      new ClassValue<>() {
-        @Override
-        protected List<String> computeValue(Class<?> state) {
-          return RecordField.derivedOf(Json.type(state)).stream().map(RecordField::name).toList();
-        }
-      };
-
   private final ObjectType<?> type;
   private final Codec<Object> codec;
   private final byte[] initial;
+  private final Map<String, Boolean> shownFields;
 
   /** The initial state as it reads back, if turns can share that. */
   private final @Nullable Object sharedInitial;
@@ -63,6 +54,7 @@ public final class ObjectModel {
       throw new IllegalArgumentException(
           "The initial state of " + type.name() + ": " + bad.getMessage(), bad);
     }
+    shownFields = ShownFields.of(codec.stored().model(), String.valueOf(codec.version()));
     for (Class<?> message : Declarations.nested(stateType(), Message.class)) {
       Handler handler = Handler.of(type.name(), stateType(), message, codecs);
       Declarations.putOnce(handlers, handler.name(), handler, type.name() + " handler");
@@ -141,10 +133,9 @@ public final class ObjectModel {
     return codec.write(state);
   }
 
-  /** Also shows the stored fields that this build lacks, unless it has another use for a name. */
-  public byte[] show(Object state, UnknownFields unknown) {
-    byte[] shown = show(state);
-    return unknown.anyKept() ? unknown.addKeptTo(shown, DERIVED.get(stateType())) : shown;
+  /** As {@link ShownFields#of}. Each path begins with its version. */
+  Map<String, Boolean> shownFields() {
+    return shownFields;
   }
 
   void indexBy(List<IndexModel> declared) {

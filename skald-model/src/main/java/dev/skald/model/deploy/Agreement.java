@@ -1,5 +1,7 @@
 package dev.skald.model.deploy;
 
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param outdated the nodes whose build can't change all that another running build stores
  * @param placements those of every type that the cluster has run
  * @param routes the plans that an operator has chosen for new sagas
+ * @param hiddenSince since when some running build has kept a state's field where no handler can
+ *     erase it, or 0
  */
 public record Agreement(
     long revision,
@@ -31,7 +35,8 @@ public record Agreement(
     KeptKeys keys,
     Set<Integer> outdated,
     Placements placements,
-    PlanRoutes routes) {
+    PlanRoutes routes,
+    long hiddenSince) {
 
   /** What a node assumes until it has heard from the directory for the first time. */
   public static final Agreement INITIAL =
@@ -44,7 +49,8 @@ public record Agreement(
           new KeptKeys(0, 0),
           Set.of(),
           Placements.of(Set.of()),
-          PlanRoutes.NONE);
+          PlanRoutes.NONE,
+          0);
 
   /** Whether {@link #read} would raise the format that a directory had decided on. */
   public static boolean needsConversion(byte[] encoded) {
@@ -71,10 +77,12 @@ public record Agreement(
           new KeptKeys(retentionMillis, 0, 0), // Those releases had no webhooks.
           Set.of(),
           Placements.of(everywhere == null ? Set.of() : everywhere),
-          PlanRoutes.NONE);
+          PlanRoutes.NONE,
+          0);
     }
     long shortestRetention = in.varlong();
     long from = in.varlong();
+    long hiddenSince = in.fields().number(Field.HIDDEN_SINCE);
     Set<Integer> outdated = Set.copyOf(in.list(Input::varint));
     Placements placements = Placements.read(in);
     PlanRoutes routes = PlanRoutes.read(in);
@@ -88,20 +96,30 @@ public record Agreement(
         new KeptKeys(shortestRetention, from, until),
         outdated,
         placements,
-        routes);
+        routes,
+        hiddenSince);
   }
 
   public Output writeTo(Output out) {
     writeParts(staying, writeParts(everywhere, out.varint(revision).varint(format)));
     out.varint(retentionMillis).varint(keys.retentionMillis()).varint(keys.from());
-    out.varint(outdated.size());
+    out.fields(Fields.NONE.with(Field.HIDDEN_SINCE, hiddenSince)).varint(outdated.size());
     outdated.stream().sorted().forEach(out::varint);
     return routes.writeTo(placements.writeTo(out)).varint(keys.until());
   }
 
   public Agreement revised(long revision, Placements placements, PlanRoutes routes) {
     return new Agreement(
-        revision, format, everywhere, staying, retentionMillis, keys, outdated, placements, routes);
+        revision,
+        format,
+        everywhere,
+        staying,
+        retentionMillis,
+        keys,
+        outdated,
+        placements,
+        routes,
+        hiddenSince);
   }
 
   /** Whether the cluster has agreed on that format version, so that every node can read it. */
@@ -112,6 +130,13 @@ public record Agreement(
   /** For how long a node whose own retention is that must remember keys and ended sagas. */
   public long retentionOr(Duration own) {
     return Math.max(retentionMillis, own.toMillis());
+  }
+
+  /**
+   * The time before which replaced states have left the disks whole, if their rows have by that.
+   */
+  public long erasedBefore(long rows) {
+    return hiddenSince == 0 ? rows : Math.min(rows, hiddenSince);
   }
 
   /** Whether work could have to wait if a shard's leadership moved between those nodes. */

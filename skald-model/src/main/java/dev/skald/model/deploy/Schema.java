@@ -372,36 +372,57 @@ public record Schema(
   }
 
   /**
-   * Why {@code build} would hide a field of a state that {@code running} stores. Such a field is
-   * kept for the sake of a rollback, so no handler could ever erase it.
+   * Why {@code build} would hide a state's field that {@code running} has, or shows in an {@code
+   * Unknown}. Such a field is kept for the sake of a rollback, so no handler could erase it.
    */
   public List<String> fieldsHiddenBy(Schema running, Schema build) {
     List<String> reasons = new ArrayList<>();
     build.values.forEach(
         (what, next) -> {
-          int version = next.versions.size() - 1;
-          if (next.use == Use.STATE
-              && running.written(what).size() == version + 1
-              && written(what).size() == version + 1
-              && !written(what).get(version).containsAll(next.versions.getLast())) {
-            Shape read = requireNonNull(build.shapes.get(next.versions.getLast().first()));
-            Shape stored =
-                requireNonNull(running.shapes.get(running.written(what).getLast().first()));
-            List<String> hidden =
-                stored.parts().keySet().stream()
-                    .filter(
-                        field ->
-                            read.kind() == Shape.Kind.RECORD && !read.parts().containsKey(field))
-                    .map(field -> "/" + field)
-                    .toList();
+          SortedSet<String> hidden = keptUnseen(what, build);
+          hidden.removeAll(keptUnseen(what, running));
+          if (!hidden.isEmpty()
+              && running.values.containsKey(what)
+              && !written(what).getLast().containsAll(next.versions.getLast())) {
             add(
                 reasons,
-                "It removes a field of %s at %s, which would stay on the disks where no handler can erase it. Add a migration or an Unknown.",
+                "It lacks a stored field of %s at %s, which would stay on the disks where no handler can erase it. Add a migration, or keep an Unknown.",
                 what,
                 hidden);
           }
         });
     return reasons;
+  }
+
+  /** The fields of states written in these forms that {@code build} keeps from its handlers. */
+  public Set<String> fieldsKeptUnseenBy(Schema build) {
+    Set<String> fields = new TreeSet<>();
+    for (String what : build.values.keySet()) {
+      keptUnseen(what, build).forEach(path -> fields.add(path + " in " + what));
+    }
+    return fields;
+  }
+
+  private SortedSet<String> keptUnseen(String what, Schema build) {
+    SortedSet<String> paths = new TreeSet<>();
+    Value value = build.values.get(what);
+    if (value == null || value.use != Use.STATE || value.versions.size() != written(what).size()) {
+      return paths;
+    }
+    Shape read = requireNonNull(build.shapes.get(value.versions.getLast().first()));
+    if (read.kind() == Shape.Kind.RECORD) {
+      for (String id : written(what).getLast()) {
+        requireNonNull(shapes.get(id)).parts().keySet().stream()
+            .filter(field -> !read.parts().containsKey(field))
+            .forEach(field -> paths.add("/" + field));
+      }
+    }
+    return paths;
+  }
+
+  /** The id of the shape in which a build writes the state of that object type. */
+  public String shapeOfState(String objectType) {
+    return written(stateOf(objectType)).getLast().first();
   }
 
   private Defaults.Version version(String what, int version) {

@@ -64,7 +64,7 @@ final class Annotations {
             .allMatch(element -> on(element).allMatch(found -> isPlain(found, element, type)));
   }
 
-  private static boolean isPlain(Annotation annotation, AnnotatedElement element, Class<?> type) {
+  static boolean isPlain(Annotation annotation, AnnotatedElement element, Class<?> type) {
     return switch (annotation) {
       case JsonProperty name -> type.isEnum() || renames(name, element, type);
       case JsonIgnoreProperties ignored -> ignored.value().length == 0;

@@ -1,10 +1,5 @@
 package dev.skald.model.value;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one turn has read, from its state and its collections, that this build has no field for. */
@@ -23,57 +18,6 @@ public final class UnknownFields {
 
   public boolean anyLost() {
     return lost != null;
-  }
-
-  public boolean anyKept() {
-    return !kept.isEmpty();
-  }
-
-  /**
-   * Gives the JSON object that shows the state, with the fields that were kept at its end. No
-   * stored value may stand for a name that it has, or for one of those that are {@code derived}.
-   */
-  public byte[] addKeptTo(byte[] shown, List<String> derived) {
-    if (shown[0] != '{') {
-      return shown;
-    }
-    Map<String, String> added = members(("{" + kept + "}").getBytes(UTF_8));
-    added.keySet().removeAll(members(shown).keySet());
-    derived.forEach(added::remove);
-    StringBuilder json = new StringBuilder(new String(shown, 0, shown.length - 1, UTF_8));
-    for (String member : added.values()) {
-      json.append(json.length() > 1 ? "," : "");
-      member.chars().filter(c -> !Marker.is(c)).forEach(c -> json.append((char) c));
-    }
-    return json.append('}').toString().getBytes(UTF_8);
-  }
-
-  /** Each member's text, by its name. Values are not parsed, since a parser may reject them. */
-  private static Map<String, String> members(byte[] object) {
-    Map<String, String> members = new LinkedHashMap<>();
-    ValueReader in = new ValueReader(object, 1, object.length, null);
-    for (boolean first = true; in.hasMember(first, '}'); first = false) {
-      int from = in.position();
-      String name = in.name();
-      for (int depth = 0; depth > 0 || (in.peek() != ',' && in.peek() != '}'); ) {
-        switch (in.next()) {
-          case '{', '[' -> depth++;
-          case '}', ']' -> depth--;
-          case '"' -> skipString(in);
-          default -> {}
-        }
-      }
-      members.put(name, in.textSince(from));
-    }
-    return members;
-  }
-
-  private static void skipString(ValueReader in) {
-    for (int next = in.next(); next != '"'; next = in.next()) {
-      if (next == '\\') {
-        in.next();
-      }
-    }
   }
 
   /** Stops a turn whose write could erase something, or whose refusal may come of its absence. */

@@ -190,6 +190,19 @@ public final class ValueCodec {
     return requireNonNull(state);
   }
 
+  /** The same, where the fields that it lacks take their {@code first} values. */
+  public Object readState(
+      byte[] stored, int version, @Nullable UnknownFields read, FirstValues first) {
+    if (Stored.isVersioned(stored) && Stored.version(stored, 0) == migrations.size()) {
+      try {
+        return requireNonNull(parse(new ValueReader(stored, Stored.HEADER, stored.length, null)));
+      } catch (RuntimeException anotherBuilds) {
+        return readState(first.complete(stored), version, read);
+      }
+    }
+    return readState(first.complete(stored), version, read);
+  }
+
   /** Takes a value of the type that it had at that version through the later migrations. */
   public @Nullable Object migrateFrom(int version, Object value) {
     return migrate(version, codec -> value);
@@ -261,7 +274,7 @@ public final class ValueCodec {
     return fitting[0];
   }
 
-  private ValueCodec codecOf(int version) {
+  ValueCodec codecOf(int version) {
     return version < migrations.size() ? migrations.get(version).from() : this;
   }
 

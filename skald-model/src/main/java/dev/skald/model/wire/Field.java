@@ -65,6 +65,9 @@ public enum Field {
   /** On a node's speed: the hundredths of a loop's time that went to the application's code. */
   CODE_SHARE(93),
 
+  /** On an agreement: since when a running build has lacked a stored state's field. */
+  HIDDEN_SINCE(97),
+
   // 100 to 119: backups and recovery.
 
   /** On a shard's account: the cut that its last split came after. */

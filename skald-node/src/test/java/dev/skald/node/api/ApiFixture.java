@@ -87,7 +87,8 @@ abstract class ApiFixture {
                 keys,
                 none.outdated(),
                 none.placements(),
-                none.routes());
+                none.routes(),
+                0);
   }
 
   void start(HttpServer.Limits limits, SslContext tls) throws IOException {

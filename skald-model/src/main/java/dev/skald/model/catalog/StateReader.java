@@ -1,0 +1,155 @@
+package dev.skald.model.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skald.model.json.Json;
+import dev.skald.model.json.RecordField;
+import dev.skald.model.json.ShownFields;
+import dev.skald.model.value.FirstValues;
+import dev.skald.model.value.Member;
+import dev.skald.model.value.Stored;
+import dev.skald.model.value.StoredType;
+import dev.skald.model.value.StoredType.Choice;
+import dev.skald.model.value.StoredType.Field;
+import dev.skald.model.value.StoredType.Mapping;
+import dev.skald.model.value.StoredType.Maybe;
+import dev.skald.model.value.StoredType.Sequence;
+import dev.skald.model.value.StoredType.Struct;
+import dev.skald.model.value.UnknownFields;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one type's states on a shard that other builds have led. Any thread may use it. */
+public final class StateReader {
+  /** The names of a record's derived properties, which an answer may leave out. */
+  private static final ClassValue<List<String>> DERIVED =
+      new ClassValue<>() {
+        @Override
+        protected List<String> computeValue(Class<?> record) {
+          return RecordField.derivedOf(Json.type(record)).stream().map(RecordField::name).toList();
+        }
+      };
+
+  private final ObjectModel model;
+  private final FirstValues first;
+  private final StateHistory history;
+
+  /** The shown fields that this build lacks, and whether each came after its own shape. */
+  private final Map<String, Boolean> lacked = new HashMap<>();
+
+  /** {@code shape} is the id of this build's shape of the state. */
+  public StateReader(ObjectModel model, String shape, StateHistory earlier) {
+    this.model = model;
+    first = new FirstValues(model.codec().stored(), earlier.firstValues());
+    Map<String, Boolean> own = model.shownFields();
+    history = earlier.with(shape, own, first);
+    int place = history.shapes().indexOf(shape);
+    history
+        .shown()
+        .forEach(
+            (path, since) -> {
+              if (!own.containsKey(path) && path.startsWith(model.version() + "/")) {
+                lacked.put(path, since > place);
+              }
+            });
+  }
+
+  /** With this build. */
+  public StateHistory history() {
+    return history;
+  }
+
+  /** Whether it would do anything otherwise than its {@link ObjectModel}. */
+  public boolean differs() {
+    return first.anyDiffer() || !lacked.isEmpty();
+  }
+
+  /** As {@link ObjectModel#read(int, byte[], UnknownFields)}. */
+  public Object read(int version, byte[] stored, @Nullable UnknownFields read) {
+    return stored.length == 0 || !first.anyDiffer()
+        ? model.read(version, stored, read)
+        : model.codec().stored().readState(stored, version, read, first);
+  }
+
+  /** As {@link ObjectModel#file}. */
+  public Filing file(int version, byte[] stored) {
+    return model.file(version, first.complete(stored));
+  }
+
+  /**
+   * Adds to a state as this build has {@code shown} it the {@code stored} fields that it lacks, if
+   * another build showed them. An {@code Unknown} that was added to remove a field keeps it out.
+   */
+  public byte[] addLacked(byte[] shown, byte[] stored) {
+    if (lacked.isEmpty() || Stored.version(stored, 0) != model.version()) {
+      return shown;
+    }
+    String json = new String(stored, Stored.HEADER, stored.length - Stored.HEADER, UTF_8);
+    StoredType state = model.codec().stored().model();
+    return add(state, json, new String(shown, UTF_8), String.valueOf(model.version()))
+        .getBytes(UTF_8);
+  }
+
+  private String add(StoredType type, String stored, String shown, String path) {
+    if (lacked.keySet().stream().noneMatch(field -> field.startsWith(path + "/"))) {
+      return shown;
+    }
+    return switch (type) {
+      case Maybe maybe -> add(maybe.content(), stored, shown, path);
+      case Struct record when shown.startsWith("{") -> addToRecord(record, stored, shown, path);
+      case Choice choice -> {
+        String tag = Member.tagIn(Member.ofObject(stored));
+        StoredType member = choice.members().get(tag);
+        yield member == null ? shown : add(member, stored, shown, path + "/" + tag);
+      }
+      case Sequence items when shown.startsWith("[") ->
+          Member.array(
+              addToItems(items.item(), Member.ofArray(stored), Member.ofArray(shown), path));
+      case Mapping map when shown.startsWith("{") ->
+          Member.object(
+              addToItems(map.value(), Member.ofObject(stored), Member.ofObject(shown), path));
+      default -> shown;
+    };
+  }
+
+  /** A container is shown in its stored order. */
+  private List<Member> addToItems(
+      StoredType item, List<Member> stored, List<Member> shown, String path) {
+    List<Member> items = new ArrayList<>(shown);
+    for (int i = 0; stored.size() == shown.size() && i < items.size(); i++) {
+      Member each = shown.get(i);
+      if (each.name().equals(stored.get(i).name())) {
+        items.set(
+            i, each.with(add(item, stored.get(i).value(), each.value(), path + ShownFields.ITEM)));
+      }
+    }
+    return items;
+  }
+
+  private String addToRecord(Struct record, String stored, String shown, String path) {
+    List<Member> members = new ArrayList<>(Member.ofObject(shown));
+    for (Member member : Member.ofObject(stored)) {
+      String name = member.name();
+      String inner = path + "/" + name;
+      Field field =
+          record.fields().stream().filter(own -> own.name().equals(name)).findAny().orElse(null);
+      Boolean isLater = lacked.get(inner);
+      if (field != null) {
+        members.replaceAll(
+            each ->
+                each.name().equals(name)
+                    ? each.with(add(field.type(), member.value(), each.value(), inner))
+                    : each);
+      } else if (isLater != null
+          && (isLater || !record.keepsUnknown())
+          && Member.named(name, members) == null
+          && !DERIVED.get(record.type()).contains(name)) {
+        members.add(member.unmarked());
+      }
+    }
+    return Member.object(members);
+  }
+}

@@ -1,0 +1,160 @@
+package dev.skald.model.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.skald.model.value.StoredType.Choice;
+import dev.skald.model.value.StoredType.Converted;
+import dev.skald.model.value.StoredType.Field;
+import dev.skald.model.value.StoredType.Mapping;
+import dev.skald.model.value.StoredType.Maybe;
+import dev.skald.model.value.StoredType.Struct;
+import dev.skald.model.wire.Output;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What each field of an initial state was when a shard first met it. A stored state that lacks the
+ * field gets that at every read, so it must not follow a setting or the clock.
+ *
+ * <p>A place is the state's version, and then the names that lead to the field.
+ */
+public final class FirstValues {
+  /** Comes before each name in a place. No name has it, as names are spelt in JSON. */
+  private static final char STEP = '\n';
+
+  private interface Visitor {
+    /** It may add to the members of a record. */
+    void visit(Struct record, String place, List<Member> members);
+  }
+
+  private final ValueCodec codec;
+
+  /** The stored JSON at each place. */
+  private final SortedMap<String, String> all = new TreeMap<>();
+
+  /** Those to which this build would give something else. */
+  private final Map<String, String> differing = new HashMap<>();
+
+  /** Keeps the {@code earlier} values for the places that this build's initial states have. */
+  public FirstValues(ValueCodec codec, Map<String, String> earlier) {
+    this.codec = codec;
+    for (int version = 0; version <= codec.migrations().size(); version++) {
+      ValueCodec then = codec.codecOf(version);
+      if (then.initial() != null) {
+        String initial = textOf(then.write(then.initial()));
+        walk(
+            then.model(),
+            initial,
+            String.valueOf(version),
+            (record, place, members) -> note(record, place, members, earlier));
+      }
+    }
+  }
+
+  private void note(Struct record, String at, List<Member> members, Map<String, String> earlier) {
+    for (Field field : record.fields()) {
+      Member own = requireNonNull(Member.named(field.name(), members));
+      String place = at + STEP + own.head();
+      String first = earlier.get(place);
+      if (first == null && field.added() == null) {
+        all.put(place, own.value());
+      } else if (first != null) {
+        all.put(place, first);
+        if (field.added() != null || !first.equals(own.value())) {
+          differing.put(place, first);
+        }
+      }
+    }
+  }
+
+  public SortedMap<String, String> all() {
+    return all;
+  }
+
+  public boolean anyDiffer() {
+    return !differing.isEmpty();
+  }
+
+  /** A stored state, with those of the fields that it lacks which this build would get wrong. */
+  public byte[] complete(byte[] stored) {
+    if (differing.isEmpty()
+        || !Stored.isVersioned(stored)
+        || Stored.version(stored, 0) > codec.migrations().size()) {
+      return stored;
+    }
+    int version = Stored.version(stored, 0);
+    String whole =
+        walk(codec.codecOf(version).model(), textOf(stored), String.valueOf(version), this::fill);
+    return Stored.header(new Output(stored.length + 64), version)
+        .raw(whole.getBytes(UTF_8))
+        .toBytes();
+  }
+
+  private void fill(Struct record, String place, List<Member> members) {
+    List<Field> absent =
+        record.fields().stream()
+            .filter(field -> Member.named(field.name(), members) == null)
+            .toList();
+    int tags = Member.tagIn(members).isEmpty() ? 0 : 1;
+    if (members.size() - tags + absent.size() > record.fields().size()) {
+      return; // It has an unknown field too, and the reader must see what may be a rename.
+    }
+    for (Field field : absent) {
+      String head = new String(ValueWriter.quoted("", field.name(), ":"), UTF_8);
+      String first = differing.get(place + STEP + head);
+      if (first != null) {
+        members.add(new Member(field.name(), head, first));
+      }
+    }
+  }
+
+  private static String textOf(byte[] stored) {
+    return new String(stored, Stored.HEADER, stored.length - Stored.HEADER, UTF_8);
+  }
+
+  /** Visits the records for which the reader consults an initial state, and gives the new JSON. */
+  private static String walk(StoredType type, String json, String place, Visitor visitor) {
+    String marks = Member.marksOf(json);
+    if (!json.startsWith("{", marks.length())) {
+      return json;
+    }
+    return switch (type) {
+      case Maybe maybe -> walk(maybe.content(), json, place, visitor);
+      case Converted converted -> walk(converted.stored(), json, place, visitor);
+      case Choice choice -> {
+        String tag = Member.tagIn(Member.ofObject(json));
+        yield choice.members().get(tag) instanceof Struct member
+            ? walk(member, json, place + STEP + tag, visitor)
+            : json;
+      }
+      case Struct record -> {
+        List<Member> members = new ArrayList<>(Member.ofObject(json));
+        visitor.visit(record, place, members);
+        for (Field field : record.fields()) {
+          members.replaceAll(
+              each ->
+                  each.name().equals(field.name())
+                      ? walk(field.type(), each, place, visitor)
+                      : each);
+        }
+        yield marks + Member.object(members);
+      }
+      case Mapping map ->
+          marks
+              + Member.object(
+                  Member.ofObject(json).stream()
+                      .map(entry -> walk(map.value(), entry, place, visitor))
+                      .toList());
+      default -> json;
+    };
+  }
+
+  private static Member walk(StoredType type, Member member, String holder, Visitor visitor) {
+    return member.with(walk(type, member.value(), holder + STEP + member.head(), visitor));
+  }
+}

@@ -1,0 +1,145 @@
+package dev.skald.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skald.api.Added;
+import dev.skald.api.App;
+import dev.skald.api.Event;
+import dev.skald.api.Exposed;
+import dev.skald.api.ObjectType;
+import dev.skald.api.Refusal;
+import dev.skald.api.Turn;
+import dev.skald.core.port.Settings;
+import dev.skald.core.request.Request;
+import dev.skald.model.json.Json;
+import dev.skald.testkit.cluster.Cluster;
+import dev.skald.testkit.cluster.Layout;
+import dev.skald.testkit.cluster.Node;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A stored state keeps the value that it first got for an added field, whatever restarts bring. */
+class FirstValuesTest {
+  record Plain(long cents) {
+    @Exposed
+    record Add(long cents) implements Event<Plain> {
+      @Override
+      public Plain apply(Plain wallet, Turn<Plain> turn) {
+        return new Plain(wallet.cents + cents);
+      }
+    }
+  }
+
+  record Bonus(long cents, long bonus) {
+    @Exposed
+    record Add(long cents) implements Event<Bonus> {
+      @Override
+      public Bonus apply(Bonus wallet, Turn<Bonus> turn) {
+        return new Bonus(wallet.cents + cents, wallet.bonus);
+      }
+    }
+  }
+
+  record Pinned(long cents, @Added("7") long bonus) {}
+
+  record Sum(long total) {}
+
+  private final Cluster cluster =
+      new Cluster(bank(new Plain(0)), new Layout(3, 1, 3, Settings.DEFAULT), 1, null);
+
+  private static App bank(Record initial) {
+    return App.named("bank").object("wallet", initial);
+  }
+
+  /** No check comes before it, as none does before a restart with other settings. */
+  private void restartWith(App build) {
+    for (Node node : cluster.nodes()) {
+      cluster.time().runUntil(cluster::healthy, 60_000);
+      node.crash();
+      node.install(build);
+      node.start();
+    }
+    cluster.time().runFor(20_000);
+  }
+
+  private void add(String key, long cents) {
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    byte[] body = Json.write(new Plain.Add(cents));
+    cluster.ask(cluster.node(0), Request.invoke("wallet", key, "add", body, ""));
+  }
+
+  private long read(String key, String field) {
+    byte[] body = cluster.ask(cluster.node(0), Request.read("wallet", key)).body();
+    return Json.tree(body).findPath(field).asLong(-1);
+  }
+
+  @Test
+  void aSettingChangesOnlyNewObjects() {
+    add("ada", 5);
+    add("bob", 5);
+    restartWith(bank(new Bonus(0, 100)));
+    restartWith(bank(new Bonus(0, 7)));
+    add("bob", 1);
+    add("cy", 1);
+
+    assertThat(read("ada", "bonus")).isEqualTo(100);
+    assertThat(read("bob", "bonus")).isEqualTo(100);
+    assertThat(read("cy", "bonus")).isEqualTo(7);
+    assertThat(read("nobody", "bonus")).isEqualTo(7);
+
+    restartWith(bank(new Pinned(0, 7)));
+
+    assertThat(read("ada", "bonus")).isEqualTo(100);
+  }
+
+  @Test
+  void aMigrationGetsThatValueToo() {
+    add("ada", 5);
+    restartWith(bank(new Bonus(0, 100)));
+    restartWith(
+        App.named("bank")
+            .object(
+                ObjectType.of("wallet", new Sum(0))
+                    .withMigration(new Bonus(0, 7), old -> new Sum(old.cents + old.bonus))));
+
+    assertThat(read("ada", "total")).isEqualTo(105);
+  }
+
+  @Test
+  void aFieldThatWasRolledBackBeginsAgain() {
+    add("ada", 5);
+    restartWith(bank(new Bonus(0, 1_000_000)));
+    restartWith(bank(new Plain(0)));
+    restartWith(bank(new Bonus(0, 100)));
+
+    assertThat(read("ada", "bonus")).isEqualTo(100);
+  }
+
+  record Pots(Map<String, Optional<Plain>> pots) {
+    @Exposed
+    record Open() implements Event<Pots> {
+      @Override
+      public Pots apply(Pots old, Turn<Pots> turn) {
+        return new Pots(Map.of("a/\"b", Optional.of(new Plain(5))));
+      }
+    }
+  }
+
+  record BonusPots(Map<String, Optional<Bonus>> pots) {
+    static App giving(long bonus) {
+      return bank(new BonusPots(Map.of("a/\"b", Optional.of(new Bonus(0, bonus)))));
+    }
+  }
+
+  @Test
+  void soDoesARecordInsideAState() throws Refusal {
+    Sim sim = Sim.of(bank(new Pots(Map.of())));
+    sim.send(new Pots.Open(), "ada");
+    sim.forceDeploy(BonusPots.giving(100)).finish();
+    sim.forceDeploy(BonusPots.giving(7)).finish();
+
+    assertThat(sim.state(BonusPots.class, "ada").pots)
+        .containsValue(Optional.of(new Bonus(5, 100)));
+  }
+}
