@@ -49,7 +49,7 @@ final class PlanProgress implements Progress {
   private @Nullable Object standIn;
 
   /** Some of a plan's code. */
-  interface Use<T extends @Nullable Object> {
+  interface Use<T> {
     T of(PlanProgress done) throws Failure;
   }
 
@@ -69,7 +69,7 @@ final class PlanProgress implements Progress {
    * with an instance of {@code Void}. Code that expects no result comes to the same {@code course}.
    * Other code fails to cast it, or takes another, and then its saga waits.
    */
-  <T extends @Nullable Object> T decide(Use<T> code, Function<T, ?> course) throws Failure {
+  <T> T decide(Use<T> code, Function<T, ?> course) throws Failure {
     T outcome;
     try {
       outcome = code.of(this);
@@ -83,8 +83,7 @@ final class PlanProgress implements Progress {
     return outcome;
   }
 
-  private <T extends @Nullable Object> void requireSameCourse(
-      Object taken, Use<T> code, Function<T, ?> course) {
+  private <T> void requireSameCourse(Object taken, Use<T> code, Function<T, ?> course) {
     String step = doubtedStep;
     if (step == null) {
       return;
@@ -108,7 +107,7 @@ final class PlanProgress implements Progress {
 
   /** The value of a plan's result. Nothing follows from it, so it has only one course. */
   @Nullable Object decide(Result<?> result) throws Failure {
-    return this.<@Nullable Object>decide(done -> done.value(result), value -> true);
+    return decide(done -> Optional.ofNullable(done.value(result)), value -> true).orElse(null);
   }
 
   @Override
