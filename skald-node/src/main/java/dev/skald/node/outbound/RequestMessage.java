@@ -50,6 +50,7 @@ final class RequestMessage {
     hasLength = given != null || !method.equals(HttpMethod.GET);
     request.headers().forEach(this::addChecked);
     addUnlessGiven("user-agent", "skald");
+    addUnlessGiven("accept-encoding", "identity"); // Without it, a server may use any coding.
     if (given != null && !(given instanceof byte[])) {
       addUnlessGiven("content-type", "application/json");
     }

@@ -89,7 +89,7 @@ class HttpCallerTest {
         .isEqualTo(
             "POST /%C3%A9?a=b HTTP/1.1\r\nhost: "
                 + uri.getAuthority()
-                + "\r\nKey: é\r\nuser-agent: skald\r\ncontent-type: application/json\r\ncontent-length: 11\r\n\r\n"
+                + "\r\nKey: é\r\nuser-agent: skald\r\naccept-encoding: identity\r\ncontent-type: application/json\r\ncontent-length: 11\r\n\r\n"
                 + "{\"id\":\"é\"}");
     assertThat(opened).hasValue(1);
   }
