@@ -114,7 +114,7 @@ The undo that moves a deletion is a choice between four orders, and not a pair o
 
 Skald has the same request, answer and value. The first result is meant and the second is not. Both calls are rightly recorded as applied, and a repeat can end the same way.
 
-**What would shrink it:** taking a result only from the effect's own continuation, which [stalls sound actions](one-effect.md#an-actions-own-timer).
+A timer on one of the attempt's own stages is [now noticed](bugs/timer-gives-stand-in-result.md). **What would shrink it further:** taking a result only from the effect's own continuation, which [stalls sound actions](one-effect.md#an-actions-own-timer).
 
 ### A webhook's event with no id
 

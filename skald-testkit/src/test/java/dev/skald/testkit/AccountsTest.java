@@ -16,6 +16,7 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -126,6 +127,18 @@ class AccountsTest {
       deploy(shop(first, attempt -> pay(attempt, way, "old")));
       assertThat(status()).as("after going back").isEqualTo("completed");
     }
+  }
+
+  @Test
+  void blockingCodeWithNoNameShouldNotRepeatACallUnderAnotherLogin() {
+    sell(shop(null, attempt -> pay(attempt, "blocking", "old")));
+
+    deploy(shop(null, attempt -> pay(attempt, "blocking", "new")));
+
+    OpenBug.expect(
+        "a call in doubt is repeated at another account if its service names none",
+        () -> assertThat(seen).isEmpty(),
+        () -> assertThat(seen).containsExactly("new"));
   }
 
   @ParameterizedTest

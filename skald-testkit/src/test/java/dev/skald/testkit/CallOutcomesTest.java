@@ -26,6 +26,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Delay;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.SecondLook;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -40,7 +41,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -360,9 +363,22 @@ class CallOutcomesTest {
   }
 
   /** An action that has not asked for its effect may be making it with a client of its own. */
-  @ParameterizedTest
-  @CsvSource({"true,compensated", "false,running"})
-  void aFailedLoginPutsNothingInDoubtOnceTheEffectHasBeenAskedFor(boolean asks, String status) {
+  @Test
+  void aFailedLoginShouldPutNothingInDoubt() {
+    String status = declinedAfterFailedLogin(false);
+
+    OpenBug.expect(
+        "a plain decline stalls after a failed login",
+        () -> assertThat(status).isEqualTo("compensated"),
+        () -> assertThat(status).isEqualTo("running"));
+  }
+
+  @Test
+  void aFailedLoginPutsNothingInDoubtOnceTheEffectHasBeenAskedFor() {
+    assertThat(declinedAfterFailedLogin(true)).isEqualTo("compensated");
+  }
+
+  private String declinedAfterFailedLogin(boolean asks) {
     answers("/token", 503, 200);
     answers("/charge", 400);
     bank.run =
@@ -375,8 +391,7 @@ class CallOutcomesTest {
               ? attempt.http(charge, CallOutcomesTest::outcome).thenApply(String::strip)
               : charge.thenCompose(built -> attempt.http(built, CallOutcomesTest::outcome));
         };
-
-    assertThat(sell(true)).isEqualTo(status);
+    return sell(true);
   }
 
   @Test
@@ -889,8 +904,14 @@ class CallOutcomesTest {
             token
                 .thenCompose(t -> post(attempt, "/charge"))
                 .thenCompose(id -> attempt.then(new Bank.Last()));
-    assertThat(sell(true)).isEqualTo("running");
-    assertThat(stalled().toString()).contains("Chain to the stage of attempt.http");
+    String status = sell(true);
+    OpenBug.expect(
+        "a sound hand-over from a stage that the attempt did not give stalls",
+        () -> assertThat(status).isEqualTo("completed"),
+        () -> {
+          assertThat(status).isEqualTo("running");
+          assertThat(stalled().toString()).contains("Chain to the stage of attempt.http");
+        });
 
     bank.run =
         attempt -> {
@@ -969,6 +990,66 @@ class CallOutcomesTest {
         .asString(UTF_8)
         .contains("completed")
         .doesNotContain("not charged");
+  }
+
+  /** The sale, if its action lets a timer end a stage before the charge's answer, and goes on. */
+  private String saleWithTimer(
+      UnaryOperator<CompletableFuture<String>> timedOf,
+      BinaryOperator<CompletableFuture<String>> resultOf) {
+    answers("/charge", SLOW, 200);
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          CompletableFuture<String> timed = timedOf.apply(charge);
+          cluster.time().afterMillis(1000, () -> timed.complete("not charged"));
+          return resultOf.apply(timed, charge);
+        };
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(applied).hasSize(1);
+    return new String(ask(Request.inspect("sale", "s")).body(), UTF_8);
+  }
+
+  @Test
+  void norIsOneThatTookThePlaceOfADerivedStages() {
+    assertThat(
+            saleWithTimer(
+                charge -> charge.thenApply(String::trim),
+                (timed, charge) -> timed.thenCombine(after(3500), String::concat)))
+        .doesNotContain("not charged");
+  }
+
+  @Test
+  void aTimerDoesNoHarmIfTheActionStillWaitsForTheAnswer() {
+    saleWithTimer(CompletableFuture::copy, (timed, charge) -> timed.thenCompose(slow -> charge));
+
+    assertThat(seen).containsExactly("/charge");
+  }
+
+  @Test
+  void aTimerOnTheActionsOwnFutureShouldGiveNoResultEither() {
+    String sale =
+        saleWithTimer(
+            charge -> CompletableFuture.anyOf(charge).thenApply(String::valueOf),
+            (timed, charge) -> timed.thenCombine(after(3500), String::concat));
+
+    OpenBug.expect(
+        "a stand-in from a future that the attempt did not give is stored",
+        () -> assertThat(sale).doesNotContain("not charged"),
+        () -> assertThat(sale).contains("not charged"));
+  }
+
+  @Test
+  void aTimerMayEndTheWaitForWhatFollowsTheAnswer() {
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> confirmed =
+              post(attempt, "/charge").thenCompose(id -> after(5000)).toCompletableFuture();
+          cluster.time().afterMillis(1000, () -> confirmed.complete("pending"));
+          return confirmed;
+        };
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(seen).containsExactly("/charge");
   }
 
   @ParameterizedTest

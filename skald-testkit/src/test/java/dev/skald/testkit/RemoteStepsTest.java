@@ -14,6 +14,7 @@ import dev.skald.api.RemoteStep;
 import dev.skald.api.Saga;
 import dev.skald.api.WebhookVerifier;
 import dev.skald.testkit.SagaRun.Status;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -110,6 +111,25 @@ class RemoteStepsTest {
     sim.advance(Duration.ofSeconds(2));
 
     assertThat(run.status()).isEqualTo(status);
+  }
+
+  @Test
+  void anAnswerOverPlainHttpShouldProveThatAWorkerGaveIt() {
+    Seats seats = new Seats(URI.create("http://seats.example/"), OLD);
+    Sim sim =
+        Sim.of(
+            App.named("cinema").service(RemoteService.of("seats", Seats.class, seats)).saga(BOOK));
+    sim.serve(
+        "seats.example",
+        request -> new FakeResponse(200, Map.of("skald-outcome", "applied"), new byte[] {'7'}));
+
+    SagaRun<Long> run = sim.start(BOOK, "b", 2);
+    sim.advance(Duration.ofSeconds(2));
+
+    OpenBug.expect(
+        "a server that lacks the secret can settle a worker's step",
+        () -> assertThat(run.status()).isEqualTo(Status.RUNNING),
+        () -> assertThat(run.status()).isEqualTo(Status.COMPLETED));
   }
 
   @Test

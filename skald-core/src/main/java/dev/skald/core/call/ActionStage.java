@@ -31,7 +31,9 @@ final class ActionStage<T> extends CompletableFuture<T> {
 
   /** Ends the stage with its own outcome, which keeps its lineage. */
   boolean deliver(@Nullable T result, @Nullable Throwable thrown) {
-    return thrown == null ? super.complete(result) : super.completeExceptionally(thrown);
+    boolean ended = thrown == null ? super.complete(result) : super.completeExceptionally(thrown);
+    origin.delivered();
+    return ended;
   }
 
   @Override

@@ -61,6 +61,9 @@ final class AttemptHandle implements Attempt {
   /** The stage of the effect's latest send. */
   private @Nullable ActionStage<?> effectStage;
 
+  /** That of the stage which the action has returned, if it derives from one of the attempt's. */
+  private @Nullable StageOrigin result;
+
   /** Whether the action has said that it can have no effect but that one. */
   private boolean effectIsAll;
 
@@ -106,6 +109,7 @@ final class AttemptHandle implements Attempt {
   @SuppressWarnings("ReferenceEquality")
   synchronized void returned(CompletionStage<?> stage) {
     effectIsAll |= stage == effectStage;
+    result = stage instanceof ActionStage<?> own ? own.origin() : null;
   }
 
   /** The action's stage has failed. */
@@ -143,6 +147,13 @@ final class AttemptHandle implements Attempt {
       objection =
           effect.retryFor(
               "The action returned a result, but its request or blocking call has not succeeded. Wait for it, and pass attempt.http a reader to accept an answer such as 404");
+    } else if (!ofUndo
+        && effect.stands()
+        && result != null
+        && result.gaveUpOn(requireNonNull(effectStage).origin())) {
+      objection =
+          effect.retryFor(
+              "The action's result comes of a stage that it ended before the answer, as by a time-out. Wait for the stage of attempt.http or attempt.blocking, and give the step a time limit");
     }
   }
 

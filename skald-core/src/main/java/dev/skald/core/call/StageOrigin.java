@@ -1,19 +1,21 @@
 package dev.skald.core.call;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where an {@link ActionStage} came from. It tells a hand-over that follows an effect from one that
- * gave up on it, whichever threads ran them. Any thread may use it.
+ * Where an {@link ActionStage} came from. It tells a result or a hand-over that follows an effect
+ * from one that gave up on it, whichever threads ran them. Any thread may use it.
  */
 final class StageOrigin {
-  /** Numbers an attempt's stages in the order in which they are made. */
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Orders the making and the ending of an attempt's stages. */
   private final AtomicLong count;
 
   private final long number;
@@ -27,8 +29,11 @@ final class StageOrigin {
   /** The stage whose function made this one and returned it, or returned one derived from it. */
   private volatile @Nullable StageOrigin maker;
 
-  /** Whether the action has ended the stage by hand, as a time-out does. */
-  private volatile boolean cut;
+  /** When, by that count, the action ended the stage by hand, as a time-out does. */
+  private volatile long cutAt = NEVER;
+
+  /** When Skald had ended the stage, and had run what was waiting for it. */
+  private volatile long deliveredAt = NEVER;
 
   StageOrigin(AtomicLong count, @Nullable StageOrigin source) {
     this.count = count;
@@ -45,7 +50,11 @@ final class StageOrigin {
   }
 
   void cut() {
-    cut = true;
+    cutAt = Math.min(cutAt, count.incrementAndGet());
+  }
+
+  void delivered() {
+    deliveredAt = count.incrementAndGet();
   }
 
   <S> S await(S stage) {
@@ -71,23 +80,29 @@ final class StageOrigin {
 
   /** Whether this stage was made by a function that could not run without that effect's answer. */
   boolean follows(StageOrigin effect) {
-    Deque<StageOrigin> open = new ArrayDeque<>();
+    List<@Nullable StageOrigin> sources = new ArrayList<>();
     for (StageOrigin outer = maker; outer != null; outer = outer.maker) {
-      add(outer.source, open);
+      sources.add(outer.source);
     }
+    return leadTo(effect, sources, NEVER);
+  }
+
+  /** Whether this stage comes of that effect only through stages that gave up on its answer. */
+  boolean gaveUpOn(StageOrigin effect) {
+    return leadTo(effect, List.of(this), 0) && !leadTo(effect, List.of(this), effect.deliveredAt);
+  }
+
+  /** It passes through no stage that was cut before {@code time}. */
+  private static boolean leadTo(StageOrigin effect, List<@Nullable StageOrigin> from, long time) {
+    List<@Nullable StageOrigin> open = new ArrayList<>(from);
     Set<StageOrigin> seen = new HashSet<>();
-    for (StageOrigin stage = open.poll(); stage != null; stage = open.poll()) {
-      if (seen.add(stage)) {
-        add(stage.source, open);
-        add(stage.awaited, open);
+    while (!open.isEmpty()) {
+      StageOrigin stage = open.removeLast();
+      if (stage != null && stage.cutAt >= time && seen.add(stage)) {
+        open.add(stage.source);
+        open.add(stage.awaited);
       }
     }
     return seen.contains(effect);
-  }
-
-  private static void add(@Nullable StageOrigin stage, Deque<StageOrigin> open) {
-    if (stage != null && !stage.cut) {
-      open.add(stage);
-    }
   }
 }

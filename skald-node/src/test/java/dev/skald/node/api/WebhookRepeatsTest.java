@@ -27,6 +27,7 @@ import dev.skald.node.webhook.Webhooks;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -164,6 +165,23 @@ class WebhookRepeatsTest extends ApiFixture {
 
     assertThat(seen).noneMatch(Request.Signal.class::isInstance);
     assertThat(cents("t1")).isEqualTo(5);
+  }
+
+  @Test
+  void anEventWithNoIdShouldCompleteOnlyOneSaga() throws IOException {
+    begin("psp");
+    Receipt receipt = new Receipt(Instant.EPOCH, null);
+    send(Request.start("bill", "a", Json.write(1), 0));
+    send(Request.start("bill", "b", Json.write(1), 0));
+    assertThat(post("psp", Delivery.signal(BILL, "a", "paid", receipt))).isEqualTo(200);
+
+    post("psp", Delivery.signal(BILL, "b", "paid", receipt)); // As a later build reads its repeat.
+
+    String status = Json.tree(send(Request.inspect("bill", "b")).body()).path("status").asString();
+    OpenBug.expect(
+        "the repeat of an event with no id counts again",
+        () -> assertThat(status).isEqualTo("running"),
+        () -> assertThat(status).isEqualTo("completed"));
   }
 
   @Test
