@@ -7,7 +7,6 @@ import dev.skald.api.App;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
 import dev.skald.api.ObjectType;
-import dev.skald.api.Refusal;
 import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
@@ -133,13 +132,19 @@ class FirstValuesTest {
   }
 
   @Test
-  void soDoesARecordInsideAState() throws Refusal {
-    Sim sim = Sim.of(bank(new Pots(Map.of())));
-    sim.send(new Pots.Open(), "ada");
-    sim.forceDeploy(BonusPots.giving(100)).finish();
-    sim.forceDeploy(BonusPots.giving(7)).finish();
+  void aRecordInsideAStateKeepsItsValueUnderFaults() {
+    Sim.explore(
+        10,
+        () -> bank(new Pots(Map.of())),
+        sim -> {
+          sim.send(new Pots.Open(), "ada");
+          sim.forceDeploy(BonusPots.giving(100)).finish();
+          Map<String, Optional<Bonus>> first = sim.state(BonusPots.class, "ada").pots;
+          sim.forceDeploy(BonusPots.giving(7)).finish();
+          sim.settle();
 
-    assertThat(sim.state(BonusPots.class, "ada").pots)
-        .containsValue(Optional.of(new Bonus(5, 100)));
+          assertThat(first).containsValue(Optional.of(new Bonus(5, 100)));
+          assertThat(sim.state(BonusPots.class, "ada").pots).isEqualTo(first);
+        });
   }
 }
