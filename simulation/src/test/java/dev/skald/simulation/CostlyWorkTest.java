@@ -2,13 +2,16 @@ package dev.skald.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Saga;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.Shop.Period;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,5 +67,57 @@ class CostlyWorkTest {
     assertThat(answers).hasSize(2400).allMatch(answer -> answer.code() == ResultCode.OK);
     assertThat(others.refusedShare(meanwhile)).as("%s", others).isZero();
     assertThat(others.p99(meanwhile)).as("%s", others).isLessThan(200);
+  }
+
+  public record Crowd(int size) {}
+
+  private static Shop shopWithCrowd(Duration deadline) {
+    Saga<Crowd, Void> crowd =
+        Saga.of(
+            "crowd",
+            Crowd.class,
+            plan -> {
+              plan.deadline(deadline);
+              return plan.children(
+                  "pokes",
+                  Pest.POKE,
+                  (input, done) ->
+                      IntStream.range(0, input.size)
+                          .mapToObj(i -> new Pest.Poke("p" + i, 5000))
+                          .toList(),
+                  Pest.Poke::key);
+            });
+    Shop shop =
+        new Shop(
+            3, 1, 300, 1, app -> app.object("pest", new Pest(0, 0)).saga(Pest.POKE).saga(crowd));
+    shop.ask(Request.start("crowd", "all", Json.write(new Crowd(5000)), 0));
+    return shop;
+  }
+
+  private static String statusOfCrowd(Shop shop) {
+    return Json.tree(shop.ask(Request.inspect("crowd", "all")).body()).path("status").asString();
+  }
+
+  @Test
+  void aWideStepOfThemGetsNoOtherStartRefused() {
+    Shop shop = shopWithCrowd(Duration.ofMinutes(5));
+    Shop.Stream checkouts = shop.checkouts(shop::anyKey, shop::anyKey, 0).rate(50);
+    shop.run(3);
+    Period period = shop.run(4);
+    assertThat(statusOfCrowd(shop)).isEqualTo("running");
+    shop.run(8);
+
+    assertThat(checkouts.refusedShare(period)).as("%s", checkouts).isZero();
+    assertThat(statusOfCrowd(shop)).isEqualTo("completed");
+  }
+
+  @Test
+  void aWideStepMeetsItsDeadlineThoughOthersKeepItsHostsCongested() {
+    Shop shop = shopWithCrowd(Duration.ofSeconds(20));
+    shop.stream(id -> work(shop.anyKey(), 5000, id)).rate(1000);
+    shop.run(20);
+    shop.run(20);
+
+    assertThat(statusOfCrowd(shop)).isEqualTo("completed");
   }
 }

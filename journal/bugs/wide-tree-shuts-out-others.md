@@ -1,0 +1,19 @@
+# A wide tree gets other sagas' starts refused
+
+**Found by** an independent tester (a model), on real nodes. [A shared window](../child-sagas.md#wide-steps-share-a-window) had mended most of it, but the check still failed on crowded cores.
+
+**Harm.** While a tree of 100,000 sagas ran on three nodes that shared two cores, over a tenth of 20 single starts a second were refused.
+
+**Cause** (confirmed in the simulation). The window is 256 children a shard, whatever they cost. Those nodes ran 2,000 a second, so nine shards' windows held a second of work. Admission refuses starts once queues hold over 50 ms.
+
+**Fix.** While the host is congested, the window narrows towards 16, and it widens again when it is not. A step keeps the whole window unless it is on course to end in half of its time, so that others' overload can't undo a tree. Undos always keep it.
+
+| | before | after |
+| --- | --- | --- |
+| The check, on two cores: starts refused | over 10%, in one run | 7%, 4%, 7% |
+| The tree's time, s | 51 | 67, 53, 40 |
+| `CostlyWorkTest`, with children of 5 ms: checkouts refused from the third second on | 95% | none |
+
+The machine's other cores were overloaded, so the times say little.
+
+**What is left.** In the one run in which we timed them, all the refusals came in the first 5 s. The nodes were cold, and the first wide steps of a shard each take a share that is right only for those that have come so far. Beginning every step narrow would mend that, but a step of 100 slow children would then need three round trips in place of one. We did not build it.
