@@ -15,14 +15,15 @@ With events of 5 ms and three shards, a second Java client's calls to idle objec
 
 **Siblings,** read. The Kafka sink sends batches of 1,000 on four lanes whenever it is behind, and so do `callAll` and `call_all`. Reads and sagas' starts wait in the same way.
 
-**Fix.** Once one group has held the queue of calls for its target delay of 50 ms, the rule for newcomers is applied to those that already wait: batches and heavy objects' calls move to the other queue, in order, and the batch that has begun goes on there. Batches keep going there for as long as it has any work. The scheduler shares the loop between the two.
+**Fix.** Once one group has held the queue of calls for its target delay of 50 ms, its token's batches and heavy objects' calls move to the other queue, in order, and the batch that has begun goes on there. That token's batches keep going there until it has caught up. The scheduler shares the loop between the two.
 
 | option | verdict |
 | --- | --- |
 | Let small groups pass a long one within the queue | The long one still counts as the queue's delay, so newcomers are refused at the door. |
 | Send every batch to the other queue | A client's short batch would overtake its long one at any load, and be refused for being out of order. |
+| Move every token's batches | It was our first fix. Another token's quick batches then waited behind the long one. |
 | Give each group a slice in turn | Every waiting batch would begin, and one that has begun can't be refused. |
 
-**What is left.** Another sender's batches of over eight calls still wait behind a long one, and a long batch of starts still holds the queue of starts.
+**What is left.** Two tokens with long batches share one queue, in order of arrival. A long batch of starts still holds the queue of starts.
 
 **Tests.** In `CostlyWorkTest`, 32% of the other calls were refused beside batches to one object, and 66% beside batches to 500. Now none is. The check is `checks/finds/long-batch-shuts-out-others`.

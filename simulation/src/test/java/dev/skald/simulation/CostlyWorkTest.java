@@ -6,12 +6,14 @@ import dev.skald.api.Saga;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
+import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.Shop.Period;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,31 @@ class CostlyWorkTest {
     assertThat(answers).hasSize(2400).allMatch(answer -> answer.code() == ResultCode.OK);
     assertThat(others.refusedShare(meanwhile)).as("%s", others).isZero();
     assertThat(others.p99(meanwhile)).as("%s", others).isLessThan(200);
+  }
+
+  @Test
+  void longBatchesOfThemHoldUpNoOtherTokensBatches() {
+    Shop shop = shop(3);
+    shop.cluster.network().allowOvertaking();
+    shop.run(1);
+    for (int lane = 0; lane < 4; lane++) {
+      shop.anyNode().submit(batchOnOneShard(shop, "import", 800, 4000), answers -> {});
+    }
+
+    for (int round = 0; round < 20; round++) {
+      List<Response> answers = new ArrayList<>();
+      shop.anyNode().submit(batchOnOneShard(shop, "shop", 20, 0), answers::addAll);
+      shop.run(0.2);
+      assertThat(answers).hasSize(20).allMatch(answer -> answer.code() == ResultCode.OK);
+    }
+  }
+
+  private static List<Request> batchOnOneShard(Shop shop, String token, int size, long micros) {
+    byte[] body = Json.write(new Pest.Work(micros, 1));
+    return Stream.generate(() -> new Address("pest", shop.keyWhere(token, shard -> shard == 0)))
+        .limit(size)
+        .<Request>map(to -> new Request.Invoke(to, "work", body, "", "", "", token))
+        .toList();
   }
 
   public record Crowd(int size) {}

@@ -38,6 +38,9 @@ final class Admission {
    */
   final RequestQueue heavyCalls;
 
+  /** The tokens whose batches go to {@link #heavyCalls}, until that has caught up. */
+  private final Set<String> heavySenders = new HashSet<>();
+
   private final Set<Address> heavy = new HashSet<>();
   private long heavyWaitedAt;
   private final List<RequestQueue> all;
@@ -101,16 +104,15 @@ final class Admission {
   }
 
   private RequestQueue queueForCalls(List<Request> requests) {
-    boolean batchesApart = calls.crowded() || heavyCalls.crowded() || heavyCalls.hasWork();
-    return (batchesApart && isBatch(requests)) || areHeavy(requests) ? heavyCalls : calls;
-  }
-
-  private static boolean isBatch(List<Request> requests) {
-    return requests.size() > SMALL_BATCH;
+    if (calls.crowded() && requests.size() > SMALL_BATCH) {
+      heavySenders.add(requests.getFirst().caller());
+    }
+    return areHeavy(requests) ? heavyCalls : calls;
   }
 
   private boolean areHeavy(List<Request> requests) {
-    return !heavy.isEmpty() && requests.stream().allMatch(this::isHeavy);
+    return (requests.size() > SMALL_BATCH && heavySenders.contains(requests.getFirst().caller()))
+        || (!heavy.isEmpty() && requests.stream().allMatch(this::isHeavy));
   }
 
   private boolean isHeavy(Request request) {
@@ -118,8 +120,12 @@ final class Admission {
   }
 
   void tick(long now) {
-    if (calls.isHeldByOneGroup(now)) {
-      calls.passOn(heavyCalls, requests -> isBatch(requests) || areHeavy(requests));
+    String sender = calls.heldUpBy(now);
+    if (sender != null) {
+      heavySenders.add(sender);
+      calls.passOn(heavyCalls, this::areHeavy);
+    } else if (!heavyCalls.crowded() && heavyCalls.size() == 0) {
+      heavySenders.clear();
     }
     boolean found = findHeavyObject(calls);
     found |= findHeavyObject(heavyCalls);

@@ -264,10 +264,12 @@ final class RequestQueue {
     waitingRequests += group.requests.size() - group.next;
   }
 
-  /** Whether one group has by itself kept all others waiting for longer than they should. */
-  boolean isHeldByOneGroup(long now) {
+  /** The token of a group that has by itself kept all others waiting too long, if there is one. */
+  @Nullable String heldUpBy(long now) {
     Group first = waiting.peek();
-    return first != null && first.next > 0 && now - first.begunAt > Congestion.TARGET_MILLIS;
+    return first != null && first.next > 0 && now - first.begunAt > Congestion.TARGET_MILLIS
+        ? first.requests.getFirst().caller()
+        : null;
   }
 
   /** Gives {@code other} the groups that pass the test, in order, even if one has begun. */
