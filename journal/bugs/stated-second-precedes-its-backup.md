@@ -20,4 +20,6 @@
 
 **Rejected,** by reasoning. Rounding the metric up would state a second whose last writes no restore has. A metric with a fraction is exact, but `date` and people cut the fraction off.
 
+**That fix was replaced.** An operator gives `--at` to get back before a mistake, and a later backup may hold it. So `--at` now never goes past its time, and the metric and the tile round a backup's time up. That second names the backup where the archive lacks it or doubts it, and `restore` says exactly where it stops. The price is the one that was rejected: the metric can then be up to 999 ms too hopeful.
+
 **Test.** `ArchiveReadingTest`, and `checks/finds/stated-second-precedes-its-backup`.

@@ -102,6 +102,11 @@ public final class Cuts {
     return time - Math.floorMod(time, 1000);
   }
 
+  /** The first whole second from that time on. A restore to it takes a backup of that time. */
+  public static long secondFrom(long time) {
+    return secondOf(time + 999);
+  }
+
   /** The cut that a batch ends in, if any. */
   public static OptionalLong reachedBy(byte[] batch) {
     Input row = BatchOutline.valueIn(batch, KEY);

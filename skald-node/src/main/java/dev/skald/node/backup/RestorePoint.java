@@ -63,8 +63,8 @@ public record RestorePoint(
   }
 
   /**
-   * That time's second, from the latest of these backups that it does not precede. A whole second
-   * also names a backup that was cut within it, which is taken if the archive can't give its start.
+   * That time's second, from the latest of these backups that it does not precede. It never holds a
+   * later write. The second that follows a backup names that too, if the archive lacks it.
    */
   public static RestorePoint at(
       BackupBucket bucket,
@@ -86,21 +86,17 @@ public record RestorePoint(
       throw new ConfigException("--at needs an intact backup of 0.6.0 or later. Leave it out");
     }
     Map.Entry<Long, String> base = bases.floorEntry(time.toEpochMilli());
-    Map.Entry<Long, String> within = bases.higherEntry(time.toEpochMilli());
-    if (within != null && Cuts.secondOf(within.getKey()) != time.toEpochMilli()) {
-      within = null;
-    }
     if (base == null) {
-      if (within != null) {
-        return laterInSecond(bucket, within, warn);
-      }
       throw refusal(time, "The earliest that can is " + Instant.ofEpochMilli(bases.firstKey()));
     }
     long cut = Math.max(base.getKey(), Cuts.secondOf(time.toEpochMilli()));
     Survey survey =
         new Survey(bucket, base.getValue(), bucket.read(base.getValue()), cut, anyOrder, warn);
-    if (within != null && (survey.chains.latest() < cut || survey.offeredUpTo(cut) < cut)) {
-      return laterInSecond(bucket, within, warn);
+    if (survey.chains.latest() < cut && cut == Cuts.secondFrom(base.getKey())) {
+      warn.accept(
+          "the archive lacks that second, so the restore stops at the backup of %s."
+              .formatted(Instant.ofEpochMilli(base.getKey())));
+      return of(base.getValue(), survey.base);
     }
     if (survey.chains.latest() < cut) {
       Long next = bases.higherKey(cut);
@@ -114,16 +110,6 @@ public record RestorePoint(
                   next == null ? "" : ". The next that can is " + Instant.ofEpochMilli(next)));
     }
     return survey.pointAt(cut, warn);
-  }
-
-  private static RestorePoint laterInSecond(
-      BackupBucket bucket, Map.Entry<Long, String> backup, Consumer<String> warn)
-      throws IOException {
-    warn.accept(
-        ("the archive can't give the start of that second, so the restore goes on to the backup of"
-                + " %s. To leave out that second's writes, give an earlier time.")
-            .formatted(Instant.ofEpochMilli(backup.getKey())));
-    return of(backup.getValue(), bucket.read(backup.getValue()));
   }
 
   private static ConfigException refusal(Instant time, String others) {

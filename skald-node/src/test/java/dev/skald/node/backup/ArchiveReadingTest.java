@@ -165,7 +165,7 @@ class ArchiveReadingTest {
   }
 
   @Test
-  void aSecondInDoubtGivesWayToABackupThatWasCutWithinIt() throws IOException {
+  void aSecondInDoubtNeverGivesWayToALaterBackup() throws IOException {
     for (int second = 2; second <= 8; second++) {
       ship(1, List.of(segment(0, second, 0, second > 4), segment(100, second, 0, false)));
     }
@@ -173,20 +173,24 @@ class ArchiveReadingTest {
 
     assertThat(atMillis(4000, backup, backUpAt(4400)).time()).isEqualTo(4000);
     assertThat(warnings).isEmpty();
-    assertThat(atMillis(7000, backup, later).backup()).isEqualTo(later);
+    assertThat(atMillis(8000, backup, later).backup()).isEqualTo(later);
     assertThat(warnings).singleElement().asString().contains("00:00:07.400Z");
+    assertThat(atMillis(7000, backup, later).time()).isEqualTo(4000);
     assertThat(atMillis(6000, backup, later).time()).isEqualTo(4000);
     assertThat(atMillis(7399, backup, later).time()).isEqualTo(4000);
   }
 
   @Test
-  void soDoesOneThatTheArchiveLacksOrThatPrecedesEveryBackup() throws IOException {
+  void onlyTheSecondAfterABackupNamesItWhereTheArchiveIsMissing() throws IOException {
     shipEach(1, 0, 2, 4);
     shipEach(2, 100, 2, 4);
     String later = backUpAt(7400);
 
-    assertThat(atMillis(7000, backup, later).backup()).isEqualTo(later);
-    assertThat(atMillis(7000, later).backup()).isEqualTo(later);
+    assertThat(atMillis(8000, backup, later).backup()).isEqualTo(later);
+    assertThat(atMillis(8000, later).backup()).isEqualTo(later);
+    assertThatThrownBy(() -> atMillis(7000, backup, later)).hasMessageContaining("00:00:07.400Z");
+    assertThatThrownBy(() -> atMillis(7000, later)).hasMessageContaining("00:00:07.400Z");
+    assertThatThrownBy(() -> atMillis(9000, later)).hasMessageContaining("can't be restored");
     assertThatThrownBy(() -> atMillis(6000, backup, later))
         .hasMessageContaining("can't be restored");
     assertThatThrownBy(() -> atMillis(7399, later)).hasMessageContaining("can't be restored");
