@@ -40,7 +40,9 @@ final class Firings {
     AHEAD,
     /** In place of one of those. It can't pass that on, or a chain would fill the stack. */
     LENT,
-    OUTSIDE
+    OUTSIDE,
+    /** Outside too, for a turn that would replace it. */
+    OWED
   }
 
   /** What has come of running a schedule's handler. */
@@ -205,7 +207,7 @@ final class Firings {
    * replace another that is owed, it gives that one instead.
    */
   @Nullable Due fireNow(ObjectRow object, Due due) throws Failure {
-    return switch (runTurn(object, due, Place.OUTSIDE)) {
+    return switch (runTurn(object, due, Place.OWED)) {
       case Result.Over over -> null;
       case Result.Replaces(Due owed) -> owed;
       case Result.Stalled stalled -> {
@@ -222,7 +224,7 @@ final class Firings {
   void fireIfUnchanged(Due due) {
     Schedule schedule = schedules.get(due.timer());
     if (schedule != null && schedule.occurrence() == due.occurrence()) {
-      fire(due.timer(), schedule, Place.OUTSIDE);
+      fire(due.timer(), schedule, Place.OWED);
     }
   }
 
@@ -260,7 +262,13 @@ final class Firings {
       }
       stall = Stall.WAITS_TO_DELETE;
       turns.checkDeletion(object, done);
-      if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
+      // The turn that awaits an owed one may be the very saga's.
+      if (place != Place.OWED
+          && context.restores.shieldsSagasFrom(epochOf(schedule, occurrence), context.now())) {
+        stall = Stall.UNTRIED;
+        turns.checkDuringRecovery(object, done);
+      }
+      if (place != Place.OUTSIDE && place != Place.OWED && sendsToSlowReceiver(done)) {
         Ticket ticket = new Ticket(due);
         backlogs.awaitInLine(ticket);
         aside.add(ticket);
@@ -294,7 +302,7 @@ final class Firings {
   private Turns.Done runHandler(
       ObjectRow object, Schedule schedule, @Nullable Recurrence recurrence, long dueAt)
       throws Refusal, Failure {
-    int epoch = requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
+    int epoch = epochOf(schedule, dueAt);
     // Merely setting an interval again moves its times, and a lost cluster may have done so.
     boolean setAnew =
         (schedule.epoch() != null || recurrence instanceof Recurrence.Every)
@@ -304,6 +312,10 @@ final class Firings {
         turns.handler(object.address, schedule.handler()),
         schedule.body(),
         turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
+  }
+
+  private int epochOf(Schedule schedule, long dueAt) {
+    return requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
   }
 
   private void report(Timer timer, String reason, int failures, Stall stall) {
