@@ -107,6 +107,6 @@ The doubt is a row, so the next leader inherits it, and a segment's link repeats
 
 ## Left
 
-A leader that wakes from a short suspension, has a batch replicated, and dies before any peer has answered it, leaves no record of the doubt. Doubting every cut that a new leader finds overdue would close that, but would also withhold the seconds around every death and restart.
+A window and a time could be over a second apart, and a leader that died just after a suspension left no doubt. [Both are mended](bugs/short-suspension-fails-seeds.md).
 
 A backup still starts again if every replica of some shard dies or moves before its files have been copied.

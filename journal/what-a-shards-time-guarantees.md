@@ -24,7 +24,19 @@ The hold of 200 ms has gone. The bound of 250 ms replaces that of a second, and 
 
 `passed` now takes only readings that end a round trip, since no other shows when it was taken. A clock that is wrong, right and wrong again between two heartbeats is still not seen.
 
-We did not also hold keys' expiry to the monotonic clocks. Those stand still while all machines sleep, and begin anew at each restart, so that would keep keys for longer after each of those and protect only against two clocks that are wrong at once.
+## Keys and the monotonic clocks
+
+At first we did not hold keys' expiry to the monotonic clocks, since that protects only against clocks that are wrong together. But a single node has just one, a common time server sets them all, and a forgotten key is a payment made twice.
+Each replica now keeps a `SteadyTime`: for a retention after any moment, the time for expiry moves on from there no faster than the monotonic clock. Its store and its turns both go by that.
+
+| option | verdict |
+| --- | --- |
+| The leader records a leap as a gap | It would survive restarts. But followers drop rows before that commits, and a leap of years that is mended would stop expiry for years. Not built. |
+| Note only the times of batches | An idle replica could not tell how old they are. Not built. |
+| **The least lead of the shard's time over the monotonic clock, in the last retention** | Chosen. It is noted at each tick, and needs no row. |
+
+The price is that keys and ended sagas are kept longer by any sleep or leap, for one retention, and by up to a second always. A process that starts after the leap can't tell it from an outage, and nor can the upper half of a later split. The journal's entries go by the wall clocks, as before.
+The simulation skips idle time on the wall clocks alone, so `Loop.elapsedMillis` counts that in. The test is `ClockStepsTest#aKeyHasItsRetentionThoughEveryClockLeaps`.
 
 ## A time that never goes back
 

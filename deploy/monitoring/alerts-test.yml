@@ -100,6 +100,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="SkaldArchiveBehind",job="behind"}', value: 1}
 
+  - name: an archive whose time is in the future fires only if it stands still
+    interval: 15s
+    input_series:
+      - {series: 'up{job="skald",instance="n1"}', values: 1x40}
+      - {series: 'skald_archive_restorable_seconds{job="moving"}', values: 9000+7x40}
+      - {series: 'skald_archive_restorable_seconds{job="standing"}', values: 9000x40}
+      - {series: 'skald_archive_on{job="moving"}', values: 1x40}
+      - {series: 'skald_archive_on{job="standing"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="SkaldArchiveBehind",job="standing"}', value: 1}
+
   - name: a shard with no live replica is missed
     interval: 15s
     input_series:

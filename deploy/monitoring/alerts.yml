@@ -104,7 +104,11 @@ groups:
           summary: The last whole backup is over twice as old as the schedule allows, or there is none.
           runbook: the-last-backup-is-old
       - alert: SkaldArchiveBehind
-        expr: time() - max by (job) (skald_archive_restorable_seconds and skald_archive_on == 1) > 60
+        # After clocks were set back it is in the future, and only shows trouble by standing still.
+        expr: >-
+          time() - max by (job) (skald_archive_restorable_seconds and skald_archive_on == 1) > 60
+          or max by (job) (skald_archive_restorable_seconds and skald_archive_on == 1)
+          == max by (job) (skald_archive_restorable_seconds offset 75s)
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -16,4 +16,16 @@
 
 **Test.** `checks/finds/clock-set-back-halts-archive`.
 
-**Open.** No fix has been tried. A restore ends only at a cut, and cuts are named by the shard's time, so shipping segments sooner would not be enough. Either that time must keep moving while the clock is behind it, which changes when every wait and schedule is due, or the archive needs cuts that are not whole seconds, in `CutTiming`, `Chains` and `Restorable` alike.
+**Fix.** Cuts have a clock of their own, `CutClock`. While the clocks are over 2 s behind the latest cut, it names the next second every 2 s, until they have caught up. The shard's time still stands, so no wait or schedule changes. The shards of a single node share one such clock, so their cuts keep clients' order. A clean stop waits for its next second. The alert now also fires if the restorable time stands still.
+
+| rejected | why |
+| --- | --- |
+| The shard's time goes on at half pace | Every schedule would go on firing early after the mend. |
+| Cuts at the midpoint of the clock and a fixed anchor | A leader that wakes from a suspension would overshoot by half of it, and take other shards along. |
+| Offer such seconds on several nodes too | Their shards go on from different cuts at different moments, and we found no common anchor without a message. |
+
+**Cost.** For twice the error, a cut comes every 2 s, and its name is ahead of the true time. So `--at` gives an earlier state than its time says.
+
+**Left.** If all clocks of a replicated shard are set back, its cuts go on but are in doubt. The writes are in the bucket, the alert fires, and `--any-order` restores them. The console's tile does not warn of a time in the future.
+
+**Tests.** `ArchiveTest#aLoneNodeWhoseClockIsSetBackGoesOnArchivingInOrder` and `#aClusterWhoseClocksAreAllSetBackGoesOnArchivingInDoubt`, and `alerts-test.yml`.

@@ -16,4 +16,6 @@
 
 **Test.** `checks/finds/mended-clock-still-blamed`.
 
-**Open.**
+**Fix.** A clock is blamed only while its error is seen to last. The row goes in the first round in which two clocks no longer differ by that much. If both step at once they still do, but one is then the leader's, so a step of its own clock ends the blame too. `ArchiveTest#aMendedClockIsNotBlamedForTheNextOnesError` has both.
+
+**Cost.** A comparison in each round, and the readings while a clock is blamed. By reading, two steps that both fall between two leaders are still missed.

@@ -8,4 +8,4 @@
 
 **Test.** Six of the seven cases of `LastBatchTest.evenIfAllThenRestart` failed before.
 
-**A lead** (read, not run). If a slow link becomes quick just before a suspension of 400 ms, followers take the batch, and only the time of its arrival keeps the wait whole: see `LastBatchTest.orIfASlowLinkHidALongerOne`. That time is in memory, so a restart of all nodes just then could end the wait about 130 ms early.
+**A lead,** [since confirmed and mended](short-suspension-fails-seeds.md). If a slow link becomes quick just before a suspension of 400 ms, followers take the batch, and only the time of its arrival keeps the wait whole: see `LastBatchTest.orIfASlowLinkHidALongerOne`. That time is in memory, so a restart of all nodes just then could end the wait about 130 ms early.

@@ -319,16 +319,20 @@ class ArchiveTest {
     int offered = 0;
     for (long second = first; second <= last; second += 1000) {
       if (chains.inOrderUpTo(second) == second) {
-        Snapshot then = shop.base.replayed(chains.replayPlansTo(second), shop.drill.archive());
-        Cluster old = shop.stage.cluster;
-        Cluster restored = new Cluster(old.app(), old.layout(), 1, null, then);
-        restored.time().skip(60_000);
-        restored.time().runUntil(restored::healthy, 60_000);
-        audit.accept(new Client(restored));
+        audit.accept(restore(shop, chains, second));
         offered++;
       }
     }
     return offered;
+  }
+
+  private static Client restore(Shop shop, Chains chains, long second) {
+    Snapshot then = shop.base.replayed(chains.replayPlansTo(second), shop.drill.archive());
+    Cluster old = shop.stage.cluster;
+    Cluster restored = new Cluster(old.app(), old.layout(), 1, null, then);
+    restored.time().skip(60_000);
+    restored.time().runUntil(restored::healthy, 60_000);
+    return new Client(restored);
   }
 
   /** Gives the nodes of the second shard, which shares none with the first. */
@@ -476,6 +480,81 @@ class ArchiveTest {
                 }
               };
           assertThat(assertKeepsOrder(shop, suspensions)).isPositive();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300, 3000})
+  void aMendedClockIsNotBlamedForTheNextOnesError(long millisBetween) {
+    playTrios(
+        (shop, trio) -> {
+          Stage stage = shop.stage;
+          List<Node> nodes = new ArrayList<>(trio);
+          Collections.shuffle(nodes, stage.cluster.newRandom());
+          nodes.getFirst().setClockError(700);
+          stage.time.runFor(6000);
+          nodes.getLast().crash();
+          stage.time.runFor(5000);
+          nodes.getFirst().setClockError(0);
+          stage.time.runFor(millisBetween);
+          nodes.get(1).setClockError(-700);
+          stage.time.runFor(2000);
+
+          assertThat(assertKeepsOrder(shop, () -> stage.time.runFor(2000))).isZero();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneNodeWhoseClockIsSetBackGoesOnArchivingInOrder(boolean restarts) {
+    Stage.play(
+        new Layout(1, 2, 3, Settings.DEFAULT).with(ArchiveDrill.AMPLE_LOG),
+        1,
+        stage -> {
+          Node node = stage.cluster.node(0);
+          node.setClockError(20_000);
+          Shop shop = new Shop(stage);
+          node.setClockError(0);
+          if (restarts) {
+            node.crash();
+            node.start();
+          }
+          long first = shop.chains().latest();
+          List<String> tapes =
+              IntStream.range(0, 30).mapToObj(n -> stage.keyOn(n % 3, "tape")).toList();
+          WritesInTurn writer = new WritesInTurn(stage.client, tapes);
+          stage.time.runFor(4500);
+          writer.stop();
+          stage.time.runFor(3000);
+
+          List<Integer> kept = new ArrayList<>();
+          Chains chains = shop.chains();
+          for (long second = first + 1000; second <= chains.latest(); second += 1000) {
+            assertThat(chains.inOrderUpTo(second)).isEqualTo(second);
+            kept.add(writer.auditIn(restore(shop, chains, second)));
+          }
+          assertThat(kept).hasSizeGreaterThan(2).endsWith(writer.answered());
+          stage.time.runFor(40_000);
+          assertThat(shop.lagMillis()).isBetween(0L, 3000L);
+        });
+  }
+
+  @Test
+  void aClusterWhoseClocksAreAllSetBackGoesOnArchivingInDoubt() {
+    play(
+        (stage, shop) -> {
+          stage.cluster.nodes().forEach(node -> node.setClockError(20_000));
+          stage.time.runFor(3000);
+          stage.cluster.nodes().forEach(node -> node.setClockError(0));
+          stage.time.runFor(1500);
+          long last = shop.chains().latest();
+          stage.time.runFor(8000);
+
+          assertThat(shop.chains().latest()).isGreaterThanOrEqualTo(last + 3000);
+          assertThat(shop.chains().inOrderUpTo(shop.chains().latest())).isLessThanOrEqualTo(last);
+          stage.time.runFor(40_000);
+          assertThat(stage.time.trueMillis() - shop.chains().inOrderUpTo(shop.chains().latest()))
+              .isBetween(0L, 3000L);
         });
   }
 

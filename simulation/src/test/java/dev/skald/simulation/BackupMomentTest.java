@@ -240,6 +240,82 @@ class BackupMomentTest {
         stage -> assertKeepsOrder(stage, onceArmed(stage, cut -> stage.leader(2).losePower())));
   }
 
+  /** A slow answer puts the cut's time well after the moment that the windows name. */
+  @ParameterizedTest
+  @ValueSource(longs = {200, 900, 3000})
+  void aShardThatLostItsWindowCutsAtTheSameMomentAsTheOthers(long slowMillis) {
+    Stage.play(
+        2,
+        stage ->
+            assertKeepsOrder(
+                stage,
+                new Snapshot.Taker(stage.cluster) {
+                  private boolean troubled = true;
+
+                  @Override
+                  public List<Backup.Timed> ask(List<Request.OfCut> requests) throws IOException {
+                    List<Backup.Timed> answers = super.ask(requests);
+                    if (troubled && requests.getFirst() instanceof Request.Arm) {
+                      troubled = false;
+                      stage.leader(1).crash();
+                    }
+                    return troubled ? slowly(answers) : answers;
+                  }
+
+                  /** A long notice leaves time for an election. */
+                  private List<Backup.Timed> slowly(List<Backup.Timed> answers) {
+                    stage.time.runFor(1000);
+                    return answers.stream().map(each -> fastBy(each, slowMillis)).toList();
+                  }
+
+                  @Override
+                  public Snapshot take() throws IOException {
+                    try {
+                      return super.take();
+                    } catch (IOException refused) {
+                      assertThat(slowMillis).isGreaterThan(2000);
+                      return super.take();
+                    }
+                  }
+                }));
+  }
+
+  private static Backup.Timed fastBy(Backup.Timed answer, long millis) {
+    Backup.Reached at = answer.reached();
+    Backup.Times was = at.times();
+    Backup.Times times = new Backup.Times(was.now() + millis, was.cut(), was.armed(), was.stamp());
+    return new Backup.Timed(
+        answer.askedAt(),
+        answer.heardAt(),
+        new Backup.Reached(at.number(), at.shard(), at.end(), at.node(), times, at.spares()));
+  }
+
+  @Test
+  void aCutIsNoBackupIfItsLeaderWakesAfterItAndDiesWithOneMoreBatch() {
+    Stage.play(
+        2,
+        stage -> {
+          Node sleeper = stage.leader(1);
+          String tape = stage.keyOn(1, "tape");
+          Request write = stage.client.call("tape", tape, new Tape.Append(1, false, Flaw.NONE, ""));
+          Snapshot.Taker taker =
+              onceArmed(
+                  stage,
+                  cut -> {
+                    stage.time.runFor(cut - stage.time.trueMillis() - 50);
+                    stage.network.trap(
+                        frame -> frame.to() == sleeper.index() && frame.from() != frame.to());
+                    sleeper.suspend(150);
+                    sleeper.submit(List.of(write), answers -> {});
+                    stage.time.runFor(10);
+                    sleeper.crash();
+                  });
+
+          assertThatThrownBy(taker::take).hasMessageContaining("could not vouch");
+          assertThat(stage.marks(tape)).containsExactly(1);
+        });
+  }
+
   @Test
   void otherReplicasStandInForThoseThatDieOrMoveAwayAfterTheCut() {
     Stage.play(
@@ -335,6 +411,7 @@ class BackupMomentTest {
                   onceArmed(
                       stage,
                       arm -> arm.hash() == stage.id(1) ? atOnce(arm) : arm,
+                      BackupMomentTest::withNoDoubt,
                       cut -> {
                         stage.client.askOk(new Request.Cut(stage.id(1), cut));
                         stage.network.trap(frame -> frame.kind() == Frames.Kind.PARCEL);
@@ -446,7 +523,7 @@ class BackupMomentTest {
 
   /** A slow first round makes the backup give some seconds' notice. {@code then} gets the cut. */
   private static Snapshot.Taker onceArmed(Stage stage, LongConsumer then) {
-    return onceArmed(stage, arm -> arm, then);
+    return onceArmed(stage, arm -> arm, answer -> answer, then);
   }
 
   /** As if every clock of that shard were fast, the monotonic ones too. */
@@ -455,8 +532,18 @@ class BackupMomentTest {
     return new Request.Arm(arm.hash(), arm.number(), arm.cut(), window);
   }
 
+  /** Such a shard would not know that it had cut early. */
+  private static Backup.Timed withNoDoubt(Backup.Timed answer) {
+    Backup.Stamp stamp = requireNonNull(answer.reached().times().stamp());
+    Backup.Reached sure = answer.reached().with(new Backup.Stamp(stamp.run(), stamp.millis(), 0));
+    return new Backup.Timed(answer.askedAt(), answer.heardAt(), sure);
+  }
+
   private static Snapshot.Taker onceArmed(
-      Stage stage, UnaryOperator<Request.Arm> change, LongConsumer then) {
+      Stage stage,
+      UnaryOperator<Request.Arm> change,
+      UnaryOperator<Backup.Timed> heard,
+      LongConsumer then) {
     return new Snapshot.Taker(stage.cluster) {
       private boolean first = true;
 
@@ -472,7 +559,7 @@ class BackupMomentTest {
         if (requests.getFirst() instanceof Request.Arm arm) {
           armedWith = arm.cut();
         }
-        return answers;
+        return answers.stream().map(heard).toList();
       }
 
       private long armedWith;

@@ -443,8 +443,7 @@ final class Node {
       await(LAST_ANSWERS, server::drained);
     }
     // All nodes may be stopping, and the last second's cut needs this one's vote or its shipper.
-    long drainedAt = System.currentTimeMillis();
-    await(LAST_SECOND, () -> backups.hasArchived(drainedAt));
+    await(LAST_SECOND, backups.archivesThePresent());
     LOG.info("{} is stopping", config.name());
   }
 

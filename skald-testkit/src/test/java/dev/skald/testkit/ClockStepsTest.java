@@ -168,6 +168,27 @@ class ClockStepsTest {
     assertThat(wallet().readAt - time.trueMillis()).isBetween(-100L, 10L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void aKeyHasItsRetentionThoughEveryClockLeaps(int copies) {
+    begin(copies);
+    deposit("pay-1");
+    nodes.forEach(node -> node.setClockError(2 * DAY));
+    time.runFor(40_000);
+    deposit("pay-1");
+    if (copies > 1) {
+      nodes.removeFirst().crash();
+      time.runFor(5000);
+      deposit("pay-1");
+    }
+    assertThat(wallet().deposits).isOne();
+
+    time.skip(Settings.DEFAULT.retention().toMillis());
+    time.runFor(10_000);
+    deposit("pay-1");
+    assertThat(wallet().deposits).isEqualTo(2);
+  }
+
   /** Only the leader has its last batch, which therefore counts from the next election. */
   @ParameterizedTest
   @ValueSource(longs = {0, 190, 900})

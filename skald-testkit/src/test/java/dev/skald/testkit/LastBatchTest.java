@@ -147,15 +147,7 @@ class LastBatchTest {
     atEachMoment(
         copies,
         moment -> {
-          List<Network.Frame> underWay = delayAnswersForAWhile(600);
-          Network.Trap loss =
-              cluster.network().trap(frame -> isFromLeader(frame.to(), frame.from()));
-          Network.Trap silence =
-              cluster.network().trap(frame -> isFromLeader(frame.from(), frame.to()));
-          underWay.forEach(cluster.network()::deliver);
-          time.runFor(5);
-          silence.open();
-          leader.suspend(400);
+          Network.Trap loss = suspendBehindASlowLink();
           long sentAt = time.trueMillis();
           leader.submit(List.of(start("o")), answers -> {});
           time.runFor(5 + moment);
@@ -170,6 +162,57 @@ class LastBatchTest {
           runTo(sentAt + WAIT_MILLIS + 500);
           assertThat(status("o")).isEqualTo("compensated");
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void evenIfAllRestartAfterASlowLinkHidIt(int copies) {
+    atEachMoment(
+        copies,
+        moment -> {
+          Network.Trap loss = suspendBehindASlowLink();
+          long sentAt = time.trueMillis();
+          leader.submit(List.of(start("o")), answers -> {});
+          time.runFor(5 + moment);
+          cluster.nodes().forEach(Node::crash);
+          leader.setClockError(0);
+          loss.open();
+          time.runFor(3000);
+          cluster.nodes().forEach(Node::start);
+
+          runTo(sentAt + WAIT_MILLIS - 20);
+          assertThat(status("o")).isEqualTo("running");
+        });
+  }
+
+  /**
+   * Its new monotonic clock shows nothing, and the dead peer's last reading sides with the leader.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {60, 240, 260, 810, 990})
+  void aPeerThatHasJustRestartedStillShowsASuspension(long suspendedMillis) {
+    atEachMoment(
+        3,
+        moment -> {
+          followers.getFirst().crash();
+          followers.getFirst().start();
+          time.runFor(250 + 20 * moment);
+          followers.getLast().crash();
+          leader.suspend(suspendedMillis);
+          time.runFor(300);
+          assertHasItsWholeTime();
+        });
+  }
+
+  private void assertHasItsWholeTime() {
+    long sentAt = time.trueMillis();
+    assertThat(status("o")).isEqualTo("running");
+    time.runFor(3000);
+    leader.setClockError(0);
+    followers.getLast().start();
+
+    runTo(sentAt + WAIT_MILLIS - 20);
+    assertThat(status("o")).isEqualTo("running");
   }
 
   /** No process is left that knows when the followers took it. */
@@ -208,6 +251,18 @@ class LastBatchTest {
       followers = cluster.nodes().stream().filter(node -> !node.equals(leader)).toList();
       script.accept(2 * moment % 15);
     }
+  }
+
+  /** Gives the trap that keeps the followers' answers from the leader. */
+  private Network.Trap suspendBehindASlowLink() {
+    List<Network.Frame> underWay = delayAnswersForAWhile(600);
+    Network.Trap loss = cluster.network().trap(frame -> isFromLeader(frame.to(), frame.from()));
+    Network.Trap silence = cluster.network().trap(frame -> isFromLeader(frame.from(), frame.to()));
+    underWay.forEach(cluster.network()::deliver);
+    time.runFor(5);
+    silence.open();
+    leader.suspend(400);
+    return loss;
   }
 
   /** The delay grows slowly, so that the leader stays. Gives the frames that have not arrived. */

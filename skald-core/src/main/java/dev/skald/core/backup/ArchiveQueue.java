@@ -26,6 +26,9 @@ public final class ArchiveQueue {
 
   private record Outlet(long destination, Budget.Account memory, Runnable wake) {}
 
+  /** For the shards that have no other node. */
+  public final CutClock clock = new CutClock();
+
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final Map<Integer, Restorable.Reach> replicas = new HashMap<>();
   private volatile @Nullable Outlet outlet;

@@ -42,6 +42,9 @@ public final class Backup {
   /** How much later than its leader a follower may apply the cut. */
   private static final long FOLLOWER_MILLIS = 1000;
 
+  /** Two monotonic clocks may part by this much during a cut, and answers wait longer. */
+  private static final long DRIFT_MILLIS = 20;
+
   private static final long LEAST_NOTICE_MILLIS = 20;
   private static final int MOST_ARMINGS = 6;
 
@@ -54,7 +57,12 @@ public final class Backup {
    * @param spares the other nodes that keep the cut
    */
   public record Reached(
-      long number, int shard, int end, int node, Times times, List<Integer> spares) {}
+      long number, int shard, int end, int node, Times times, List<Integer> spares) {
+    public Reached with(@Nullable Stamp stamp) {
+      Times stamped = new Times(times.now, times.cut, times.armed, stamp);
+      return new Reached(number, shard, end, node, stamped, spares);
+    }
+  }
 
   /**
    * In epoch milliseconds.
@@ -69,8 +77,12 @@ public final class Backup {
       long armed,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stamp stamp) {}
 
-  /** A reading of a leader's monotonic clock, which {@code run} tells from any other. */
-  public record Stamp(long run, long millis) {}
+  /**
+   * A reading of a leader's monotonic clock, which {@code run} tells from any other.
+   *
+   * @param doubted the shard's latest cut that its wall clocks can't vouch for, or 0
+   */
+  public record Stamp(long run, long millis, long doubted) {}
 
   /** An answer that was made between those readings of {@link Cluster#millis}. */
   public record Timed(long askedAt, long heardAt, Reached reached) {
@@ -171,6 +183,7 @@ public final class Backup {
       shards = askPatiently(shards, hash -> new Request.Arm(hash, number, cut, windows.get(hash)));
       // A shard that was armed after the time may have run turns that should follow the cut.
       if (cluster.millis() <= dueAt && areArmed(shards, number, cut)) {
+        requireOneMoment(shards, windows, dueAt, Long.MAX_VALUE);
         // The clocks may have been read at the end of a round, and an early cut would have to wait.
         cluster.sleep(Math.max(0, dueAt + slowestRoundMillis - cluster.millis()));
         // Asking also brings the cut to a shard whose clocks are behind.
@@ -179,6 +192,7 @@ public final class Backup {
           throw new IOException("A shard's clocks could not vouch for the moment of its cut");
         }
         requireWhole(keepers, number);
+        requireOneMoment(keepers, windows, dueAt, cut);
         keepers.forEach(this::noteSpares);
         return cluster.awaitEach(keepers, this::awaitSaved);
       }
@@ -190,9 +204,40 @@ public final class Backup {
     return shards.stream().mapToLong(Reached::number).max().orElseThrow() + 1;
   }
 
-  /** The median, so that a few shards with wrong clocks don't set the time. */
+  /**
+   * A window and a time are two moments, so either every shard must have kept its window, or every
+   * shard the time. One has kept its window if the same leader's latest answer still fits it.
+   */
+  private void requireOneMoment(
+      List<Reached> shards,
+      Map<Integer, Request.Arm.@Nullable Window> windows,
+      long dueAt,
+      long cut)
+      throws IOException {
+    boolean byWindows = true;
+    boolean byTime = true;
+    for (Reached shard : shards) {
+      Request.Arm.Window given = windows.get(shard.shard());
+      Request.Arm.Window latest = requireNonNull(heard.get(shard.shard())).windowAt(dueAt);
+      if (given == null || latest == null || given.run() != latest.run()) {
+        byWindows = false;
+      } else if (Math.max(given.from() - latest.to(), latest.from() - given.to()) > DRIFT_MILLIS) {
+        throw new IOException("A machine was suspended during the cut");
+      }
+      Stamp stamp = shard.times().stamp();
+      byTime &= stamp == null || stamp.doubted() < cut;
+    }
+    if (!byWindows && !byTime) {
+      throw new IOException("A shard changed leaders, and the clocks could not vouch for the cut");
+    }
+  }
+
+  /**
+   * The median, so that a few shards with wrong clocks don't set the time. Of two it is the lower,
+   * since every shard waits out what a slow answer adds.
+   */
   private long usualClockLead() {
-    return clockLeads.stream().sorted().toList().get(clockLeads.size() / 2);
+    return clockLeads.stream().sorted().toList().get((clockLeads.size() - 1) / 2);
   }
 
   private static boolean areArmed(List<Reached> shards, long number, long cut) {

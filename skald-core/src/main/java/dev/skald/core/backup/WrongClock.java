@@ -22,7 +22,7 @@ public record WrongClock(int node, long least, long most) implements Row {
   public static final Key KEY = Key.of(Table.BACKUP.key().u8(42));
 
   /** Two right clocks may be this far apart. */
-  private static final long SLACK_MILLIS = 20;
+  public static final long SLACK_MILLIS = 20;
 
   public static @Nullable WrongClock in(Rows rows) {
     return rows.get(KEY, in -> new WrongClock(in.varint(), in.i64(), in.i64()));

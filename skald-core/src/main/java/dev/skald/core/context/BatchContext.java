@@ -26,6 +26,7 @@ import dev.skald.core.time.Gaps;
 import dev.skald.core.time.LastSeen;
 import dev.skald.core.time.ShardClock;
 import dev.skald.core.time.ShardTime;
+import dev.skald.core.time.SteadyTime;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ public sealed class BatchContext permits TurnContext {
   private final LastSeen lastSeen;
   public final DatesAhead datesAhead;
   private final GapKeeper gapKeeper;
+  private final SteadyTime steady;
   private Retention retention;
   private final List<Recorder<?>> recorders = new ArrayList<>();
   private final List<Runnable> beforeSplit = new ArrayList<>();
@@ -110,6 +112,7 @@ public sealed class BatchContext permits TurnContext {
     lastSeen = new LastSeen(rows);
     datesAhead = new DatesAhead(rows);
     time = new ShardTime(replica.clock(), loop, state.time(), state.dates().last());
+    steady = replica.clock().steady;
     slice = new TimeSlice(loop);
     batch = new OpenBatch(loop, rows, settings, account(Use.UNCOMMITTED_BATCHES));
     stalledWork = new StalledWork(rows, time::now);
@@ -172,6 +175,11 @@ public sealed class BatchContext permits TurnContext {
   /** See {@link Gaps#latestStart}. */
   public long latestStart(long date) {
     return gapKeeper.gaps().latestStart(date);
+  }
+
+  /** See {@link GapKeeper#inheritedBegunBy}. */
+  public long inheritedBegunBy() {
+    return gapKeeper.inheritedBegunBy();
   }
 
   /** See {@link ShardTime#now}. */
@@ -254,7 +262,9 @@ public sealed class BatchContext permits TurnContext {
 
   /** The earliest expiry that is still kept once that time has passed. */
   private long keptFrom(long time) {
-    return gapKeeper.gaps().keepsFrom(retention.keepsFrom(retentionMillis(), time));
+    long passed = passed();
+    long lag = passed - steady.of(passed, loop.elapsedMillis(), retentionMillis());
+    return gapKeeper.gaps().keepsFrom(retention.keepsFrom(retentionMillis(), time - lag));
   }
 
   /** Starts reading the rows that some work will need, if they may have to come from the disk. */

@@ -18,7 +18,7 @@ public final class CutWait {
   private static final long MARGIN_MILLIS = 30;
 
   /** A shard that knows the time no better than this does not wait for it. */
-  private static final long LONGEST_MILLIS = 2000;
+  public static final long LONGEST_MILLIS = 2000;
 
   /** Once so much of answers waits, commits do too. */
   private static final int MOST_KEPT_BYTES = 1 << 20;

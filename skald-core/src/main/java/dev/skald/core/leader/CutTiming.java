@@ -1,9 +1,13 @@
 package dev.skald.core.leader;
 
 import dev.skald.core.backup.Backup;
+import dev.skald.core.backup.CutClock;
 import dev.skald.core.backup.CutDoubt;
+import dev.skald.core.backup.Cuts;
+import dev.skald.core.backup.ScheduledCut;
 import dev.skald.core.backup.WrongClock;
 import dev.skald.core.context.Context;
+import dev.skald.core.context.CutWait;
 import dev.skald.core.request.Request;
 import dev.skald.core.time.ShardClock.Reading;
 import dev.skald.model.wire.Format;
@@ -24,8 +28,14 @@ final class CutTiming {
 
   private final Context context;
   private final long startedAt;
+  private final boolean alone;
+  private final CutClock clock;
   private CutDoubt doubt;
   private @Nullable WrongClock wrong;
+
+  /** How far this machine's wall clock was ahead of its monotonic one at the last look. */
+  private long ownOffset;
+
   private long noticedStillAt;
 
   /** Names this leader's monotonic clock since it last stood still, or is 0 until it is asked. */
@@ -33,14 +43,28 @@ final class CutTiming {
 
   private Request.Arm.@Nullable Window window;
 
-  CutTiming(Context context) {
+  /** {@code backup} is the latest that the shard was armed for. */
+  CutTiming(Context context, @Nullable ScheduledCut backup) {
     this.context = context;
     startedAt = context.loop.millis();
+    alone = context.shard.nodes().size() == 1;
+    clock = alone ? context.env.archive().clock : new CutClock();
+    ownOffset = context.loop.wallMillis() - startedAt;
     // It may have led before, and have started over or stepped down on finding that it had slept.
     noticedStillAt = startedAt - (context.now() - context.cuts.latest());
     doubt = CutDoubt.in(context.rows);
     wrong = WrongClock.in(context.rows);
-    var unused = awaitClocks(0); // The last leader may have been waiting.
+    long latest = context.cuts.latest();
+    long backupCut = backup == null ? 0 : backup.cut();
+    // The last leader may have been waiting, or have run its last turns after a cut's time.
+    if (!awaitClocks(backupCut == latest ? CutWait.LONGEST_MILLIS : 0) && backupCut == latest) {
+      record(new CutDoubt(latest, doubt.goesOn()));
+    }
+    long begunBy = context.inheritedBegunBy();
+    if ((latest < backupCut && backupCut <= begunBy)
+        || (latest < Cuts.secondOf(begunBy) && context.env.archive().isOpen())) {
+      doubtNextCut();
+    }
   }
 
   private long millis() {
@@ -54,7 +78,12 @@ final class CutTiming {
       return null;
     }
     run = run != 0 ? run : context.loop.random().nextLong(1, 1L << 52);
-    return new Backup.Stamp(run, millis());
+    return new Backup.Stamp(run, millis(), doubt.cut());
+  }
+
+  /** That stamp, with the doubts of the batch that has been sealed since. */
+  Backup.@Nullable Stamp withDoubts(Backup.@Nullable Stamp stamp) {
+    return stamp == null ? null : new Backup.Stamp(stamp.run(), stamp.millis(), doubt.cut());
   }
 
   /** Takes the window of a backup's cut, unless it is by another leader's clock. */
@@ -73,6 +102,14 @@ final class CutTiming {
    */
   long time() {
     noticeSuspension();
+    forgetMendedClock();
+    boolean setBack = isSetBack();
+    if (setBack && !alone) {
+      doubtNextCut(); // Other shards go on from other cuts, at other moments.
+    }
+    if (setBack || (alone && context.rows.writes(Format.V7))) {
+      return clock.read(context.time.byClocks(), context.cuts.latest(), context.loop.millis());
+    }
     if (clocksAgree()) {
       return context.now();
     }
@@ -84,6 +121,11 @@ final class CutTiming {
       doubtNextCut();
     }
     return context.time.reached();
+  }
+
+  private boolean isSetBack() {
+    return CutClock.isBehind(context.time.byClocks(), context.cuts.latest())
+        && context.rows.writes(Format.V7);
   }
 
   /** Format 6 can't store a doubt, so there answers wait out any error short of a dispute. */
@@ -98,6 +140,23 @@ final class CutTiming {
     return wrong == null || two.size() != 2 ? null : wrong.rightOf(two.getFirst(), two.getLast());
   }
 
+  /**
+   * A clock is blamed only while its error is seen to last. Two that step alike still differ by as
+   * much, so a step of this machine's own ends the blame too.
+   */
+  private void forgetMendedClock() {
+    if (wrong == null) {
+      return;
+    }
+    long offset = context.loop.wallMillis() - context.loop.millis();
+    boolean stepped = Math.abs(offset - ownOffset) > WrongClock.SLACK_MILLIS;
+    ownOffset = offset;
+    if (stepped || (context.time.readings().size() == 2 && rightClock() == null)) {
+      wrong = null;
+      context.rows.delete(WrongClock.KEY);
+    }
+  }
+
   private void noteWrongClock() {
     List<Reading> three = context.time.readings();
     if (three.size() < 3 || !context.rows.writes(Format.V7)) {
@@ -109,6 +168,7 @@ final class CutTiming {
       context.rows.delete(WrongClock.KEY);
     } else if (found != null && (wrong == null || !wrong.isLike(found))) {
       wrong = found;
+      ownOffset = context.loop.wallMillis() - context.loop.millis();
       context.rows.put(WrongClock.KEY, found);
     }
   }
@@ -154,7 +214,9 @@ final class CutTiming {
       context.cutWait.awaitMillis(left);
       window = null;
     }
-    boolean byClocks = awaitClocks(left) && !doubt.goesOn();
+    // Another shard may have lost its window, and then goes by the time alone.
+    boolean awaitsBoth = own != null && !doubt.goesOn();
+    boolean byClocks = awaitClocks(awaitsBoth ? CutWait.LONGEST_MILLIS : left) && !doubt.goesOn();
     if (!byClocks) {
       record(new CutDoubt(context.cuts.latest(), !clocksAgree() && rightClock() == null));
     }
@@ -164,6 +226,13 @@ final class CutTiming {
   /** Does nothing, and gives false, if the latest cut will still be well ahead after so long. */
   private boolean awaitClocks(long afterMillis) {
     long cut = context.cuts.latest();
+    if (isSetBack()) {
+      boolean shared = alone && cut == clock.latestSecond();
+      if (shared) {
+        context.cutWait.awaitMillis(0);
+      }
+      return shared;
+    }
     Reading right = clocksAgree() ? null : rightClock();
     if (right != null) {
       boolean soon = cut - right.ceiling() <= afterMillis + MOST_ERROR_MILLIS;

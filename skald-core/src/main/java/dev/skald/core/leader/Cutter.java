@@ -35,7 +35,7 @@ final class Cutter {
     this.context = context;
     cuts = context.cuts;
     scheduled = ScheduledCut.in(context.rows);
-    timing = new CutTiming(context);
+    timing = new CutTiming(context, scheduled);
     admitted = context.env.clusterMap().founding();
     followMap();
   }
@@ -129,7 +129,8 @@ final class Cutter {
   private Runnable answer(RequestFrames.Caller caller, Backup.Reached reached) {
     return () -> {
       unanswered.remove(caller);
-      caller.answer(context.loop, List.of(Response.ok(Json.write(reached))));
+      Backup.Reached judged = reached.with(timing.withDoubts(reached.times().stamp()));
+      caller.answer(context.loop, List.of(Response.ok(Json.write(judged))));
     };
   }
 

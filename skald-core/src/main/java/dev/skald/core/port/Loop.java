@@ -20,6 +20,11 @@ public interface Loop extends Executor {
     return Math.floorDiv(nanos(), 1_000_000);
   }
 
+  /** As {@link #millis}, but it also counts the idle time that a simulation skips. */
+  default long elapsedMillis() {
+    return millis();
+  }
+
   /** This machine's idea of epoch milliseconds, which may be wrong and may step. */
   long wallMillis();
 

@@ -35,6 +35,11 @@ public record RoutedLoop(Loop loop, FramePaths paths) implements Loop {
   }
 
   @Override
+  public long elapsedMillis() {
+    return loop.elapsedMillis();
+  }
+
+  @Override
   public long wallMillis() {
     return loop.wallMillis();
   }

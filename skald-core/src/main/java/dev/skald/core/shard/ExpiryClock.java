@@ -12,6 +12,7 @@ import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Rows;
 import dev.skald.core.time.Gaps;
 import dev.skald.core.time.ShardClock;
+import dev.skald.core.time.SteadyTime;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a replica's store what time has passed, so that its rows expire without any commit. */
@@ -61,11 +62,14 @@ final class ExpiryClock {
       return;
     }
     long passed = clock.passed();
+    if (passed != 0) {
+      clock.steady.note(Math.max(passed, state.time()), loop.elapsedMillis());
+    }
     // A full disk can't follow its log, and expiry is what frees it.
     boolean follows = (replica.caughtUp() && !replica.trailing()) || log.trouble() != null;
     if (follows
         && env.clusterMap().agreementIsCurrent(new Moment(loop.millis(), loop.wallMillis()))) {
-      store.keepFrom(keepsFrom(state, passed));
+      store.keepFrom(keepsFrom(state, clock.steady, passed));
     } else {
       // The retention may have been raised meanwhile, and what is dropped can't be brought back.
       reviewAt = Long.MIN_VALUE;
@@ -83,7 +87,7 @@ final class ExpiryClock {
     }
   }
 
-  private long keepsFrom(CommittedState state, long passed) {
+  private long keepsFrom(CommittedState state, SteadyTime steady, long passed) {
     long retention = env.clusterMap().agreement().retentionOr(env.settings().retention());
     boolean recorded = record != null && record.inForce() == retention;
     if (state.time() != 0
@@ -94,9 +98,10 @@ final class ExpiryClock {
       Retention stored = Retention.load(new Rows(state), retention);
       record = stored.inForce() == 0 ? null : stored;
     }
+    long time = steady.of(passed, loop.elapsedMillis(), retention);
     return record == null
         ? 0
-        : despiteGaps(state, record.keepsFrom(retention, passed), record.inForce());
+        : despiteGaps(state, record.keepsFrom(retention, time), record.inForce());
   }
 
   private long despiteGaps(CommittedState state, long keptFrom, long retention) {

@@ -150,6 +150,11 @@ final class Shard implements Replica.Owner {
     reportPassedSplit();
   }
 
+  /** The store's last batch came before a split or a restore, so no cut can be wrong about it. */
+  void foundedOnItsStore() {
+    clock.foundedAfter(state.dates().last());
+  }
+
   private void reportPassedSplit() {
     Placement stored = Placement.in(state);
     if (stored != null && stored.spec().id() == spec.id()) {
@@ -200,7 +205,7 @@ final class Shard implements Replica.Owner {
       replica.close();
       env.leaders().observe(spec.id(), spec.nodes().getFirst());
       env.leaders().observe(spec.id(), Leaders.NOBODY);
-      clock = new ShardClock(loop, spec, env.node());
+      clock = new ShardClock(loop, spec, env.node(), clock.steady);
       replica = new RaftReplica(env.node(), spec, loop, log, store, this);
       reconfiguration = reconfiguration.into(spec, replica);
       reconfiguration.inspect(state);
@@ -253,7 +258,7 @@ final class Shard implements Replica.Owner {
         if (frame.varint() != spec.generation()) {
           loop.send(node, env.clusterMap().about(spec.id()).toFrame());
         } else if (replica.hears(node)) {
-          if (clock.read(node, frame) && leads()) {
+          if (clock.read(node, frame, leads()) && leads()) {
             LOG.warn(
                 "Shard {} gets a new leader, since this machine may have been suspended, or else n{}'s clock is fast.",
                 spec.id(),

@@ -166,6 +166,7 @@ final class ShardSupervisor {
       shard = opened;
       if (first) {
         opened.replica().waiveGuard(0);
+        opened.foundedOnItsStore();
       }
       opened.replica().start();
       assumedLost.forEach(opened.replica()::assumeLost);

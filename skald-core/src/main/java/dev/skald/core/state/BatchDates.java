@@ -7,7 +7,8 @@ import dev.skald.model.wire.Output;
  * The dates that a batch gave to the waits and the keys that it began. They are in the past if its
  * leader had been suspended, so the next leader opens its term with a {@link Verdict} on them.
  *
- * @param begunBy a time by which all that had truly begun. It is {@code last} until a verdict.
+ * @param begunBy a time by which all that had truly begun. Until a verdict it is {@code last},
+ *     unless a slow link could hide a suspension from a follower.
  */
 public record BatchDates(long first, long last, long begunBy) {
   /** Of a batch that began nothing, or whose shard keeps no gaps. */
@@ -47,12 +48,18 @@ public record BatchDates(long first, long last, long begunBy) {
     return last == 0;
   }
 
-  /** The bound keeps a new leader's fast clock from lengthening a sound batch's waits by much. */
+  /** A follower knows when it took the batch, so its word replaces the maker's allowance. */
   public BatchDates after(Verdict verdict) {
-    long most = verdict.followed ? last + MOST_HIDDEN_MILLIS : Long.MAX_VALUE;
-    return isEmpty()
-        ? this
-        : new BatchDates(first, last, Math.max(begunBy, Math.min(verdict.begunBy, most)));
+    if (verdict.followed) {
+      return new BatchDates(first, last).begunUpTo(verdict.begunBy);
+    }
+    return isEmpty() ? this : new BatchDates(first, last, Math.max(begunBy, verdict.begunBy));
+  }
+
+  /** The bound keeps a new leader's fast clock from lengthening a sound batch's waits by much. */
+  public BatchDates begunUpTo(long time) {
+    long latest = Math.max(begunBy, Math.min(time, last + MOST_HIDDEN_MILLIS));
+    return isEmpty() ? this : new BatchDates(first, last, latest);
   }
 
   /** Reads what {@link #writeTo} wrote, if the input goes on with that. */

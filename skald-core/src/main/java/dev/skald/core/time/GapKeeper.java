@@ -10,9 +10,6 @@ import java.util.function.LongSupplier;
  * its successor's verdict does so. See journal/suspended-leaders.md.
  */
 public final class GapKeeper {
-  /** The leader that found a suspension this lately may have been dropped with its note of it. */
-  private static final long LATELY_MILLIS = 2000;
-
   private final Rows rows;
   private final ShardTime time;
 
@@ -30,6 +27,8 @@ public final class GapKeeper {
   /** The latest date of the batch before it. */
   private long sealedUpTo;
 
+  private final long inheritedBegunBy;
+
   /** {@code committed} are the dates of the shard's last batch. */
   public GapKeeper(
       Rows rows, ShardTime time, boolean hasPeers, BatchDates committed, long retention) {
@@ -41,17 +40,18 @@ public final class GapKeeper {
     passedBefore = time.passed();
     sealedUpTo = committed.last();
     first = last = time.now();
-    // No disk tells whether a suspension that was too short for a refusal came just before it.
-    long begunBy =
-        time.stoodStillWithin(LATELY_MILLIS)
-            ? time.now()
-            : Math.min(time.now(), committed.last() + ShardClock.HIDDEN_MILLIS);
-    BatchDates judged = committed.after(new BatchDates.Verdict(begunBy, true));
+    BatchDates judged = committed.begunUpTo(time.begunBy(committed));
     save(gaps.with(judged, retention));
+    inheritedBegunBy = time.wasFoundedOn(committed) ? 0 : gaps.latestStart(committed.last());
   }
 
   public Gaps gaps() {
     return gaps;
+  }
+
+  /** A time by which this group's last batch before this leader's had begun, or 0. */
+  public long inheritedBegunBy() {
+    return inheritedBegunBy;
   }
 
   /** Call it whenever the clocks have been read. */
@@ -77,7 +77,7 @@ public final class GapKeeper {
     // A date that the last batch gave too stays trusted, since its clients may have been answered.
     long from = first == sealedUpTo ? first + 1 : first;
     sealedUpTo = Math.max(last, time.now());
-    BatchDates dates = new BatchDates(from, Math.max(from, sealedUpTo));
+    BatchDates dates = time.sealed(from, Math.max(from, sealedUpTo));
     time.moveOn();
     first = last = time.now();
     return dates;

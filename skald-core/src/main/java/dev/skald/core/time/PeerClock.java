@@ -2,6 +2,7 @@ package dev.skald.core.time;
 
 import static dev.skald.core.time.ShardClock.DISPUTE_MILLIS;
 import static dev.skald.core.time.ShardClock.HIDDEN_MILLIS;
+import static dev.skald.core.time.ShardClock.TOLERANCE_MILLIS;
 
 /** What a replica knows of a peer's two clocks. Moments are by its own monotonic clock. */
 final class PeerClock {
@@ -35,8 +36,8 @@ final class PeerClock {
   /** Whether our monotonic clock may have stood still since then, or its wall clock been set. */
   boolean outdated;
 
-  /** Whether its readings have leapt past the ceilings since then, and that has been reported. */
-  boolean leapt;
+  /** How far its readings have leapt past the ceilings since then, as last reported, or 0. */
+  long leap;
 
   /** See {@link ShardClock#hasHeardUs}. */
   boolean heardUs;
@@ -44,6 +45,10 @@ final class PeerClock {
   // When its echoes became slow, unless they are quick, and the round trip that they take now.
   private long slowSince = UNKNOWN;
   private long slowRoundTrip;
+
+  // The longest round trip of the last slow spell, and when its last one ended.
+  private long slowest;
+  private long slowUntil = UNKNOWN;
 
   // The shortest round trips of this period and the last, and when this one began.
   private long leastRoundTrip = Long.MAX_VALUE;
@@ -101,7 +106,8 @@ final class PeerClock {
       mostAhead = ahead;
       stampMostAhead = stamp - (int) asked;
       askedAt = asked;
-      outdated = leapt = false;
+      outdated = false;
+      leap = 0;
     }
   }
 
@@ -113,15 +119,50 @@ final class PeerClock {
     outdated |= bounded() && reading - asked < mostAhead - DISPUTE_MILLIS;
   }
 
-  /** Stands in for the ceiling from a leap until the next round trip, and is otherwise UNKNOWN. */
-  long floorAfterLeap(long at) {
-    return leapt ? floor(at) : UNKNOWN;
+  /**
+   * Takes a frame's readings, and gives how long they newly show that our clocks may have stood
+   * still, or 0. A wall clock that is past its ceiling shows that, unless its monotonic clock shows
+   * that ours kept pace. So only a peer that has not restarted can clear us.
+   *
+   * @param latestKnown the highest ceiling of any clock, which stands in if its own does not hold
+   */
+  long hear(long newReading, int newStamp, long at, long latestKnown) {
+    long reported = leap > 0 ? floor(at) : UNKNOWN;
+    reading = newReading;
+    stamp = newStamp;
+    heardAt = at;
+    if (ranOn()) {
+      return 0;
+    }
+    boolean proven = provesSuspension();
+    long ceiling = proven ? ceiling(at) : latestKnown;
+    long slack = proven ? slack() : 2 * TOLERANCE_MILLIS;
+    if (reading <= Math.max(ceiling, reported) + slack) {
+      return 0;
+    }
+    leap = reading - ceiling;
+    return leap;
   }
 
-  /** Whether a new stamp is of the same run, and shows that our monotonic clock has kept pace. */
-  boolean ranOn(int newStamp, long at) {
-    int lead = newStamp - (int) at - stampMostAhead;
-    return askedAt != UNKNOWN && lead <= DISPUTE_MILLIS && lead >= -Stopwatch.SLACK_MILLIS;
+  /** Whether both of its clocks are past their ceilings by as much, which no step explains. */
+  boolean provesSuspension() {
+    return (bounded() || (leap > 0 && askedAt != UNKNOWN))
+        && Math.abs((int) (reading - ceiling(heardAt)) - stampLead()) < DISPUTE_MILLIS;
+  }
+
+  /** Whether its stamp is of the same run, and shows that our monotonic clock has kept pace. */
+  private boolean ranOn() {
+    return askedAt != UNKNOWN && stampLead() <= slack() && stampLead() >= -Stopwatch.SLACK_MILLIS;
+  }
+
+  /** How far its monotonic clock is past its ceiling. It is random if the peer has restarted. */
+  private int stampLead() {
+    return stamp - (int) heardAt - stampMostAhead;
+  }
+
+  /** How far a sound clock may have come to pass its ceiling. */
+  private long slack() {
+    return Math.min(TOLERANCE_MILLIS + (heardAt - askedAt) / DRIFT_PARTS, DISPUTE_MILLIS);
   }
 
   /**
@@ -132,6 +173,10 @@ final class PeerClock {
   void echoed(long roundTrip) {
     if (roundTrip != UNKNOWN) {
       time(roundTrip);
+    }
+    if (roundTrip > HIDDEN_MILLIS) {
+      slowest = slowSince == UNKNOWN ? roundTrip : Math.max(slowest, roundTrip);
+      slowUntil = heardAt;
     }
     if (roundTrip <= HIDDEN_MILLIS) {
       heardUs = roundTrip != UNKNOWN;
@@ -144,6 +189,11 @@ final class PeerClock {
       heardUs = heardAt - roundTrip >= slowSince;
       slowRoundTrip = Math.min(slowRoundTrip, roundTrip);
     }
+  }
+
+  /** The longest round trip of a slow spell that lasted until then at least, or 0. */
+  long slowestSince(long from) {
+    return slowUntil >= from ? slowest : 0;
   }
 
   private void time(long roundTrip) {
@@ -160,20 +210,6 @@ final class PeerClock {
    */
   long leastRoundTrip() {
     return Math.min(leastRoundTrip, leastBefore);
-  }
-
-  /**
-   * How far its two clocks have leapt alike past their ceilings, as when ours stood still. It is 0
-   * unless each has leapt by over {@code leastMillis}, and by more than clocks drift.
-   */
-  long commonLeap(long toleranceMillis, long leastMillis) {
-    long wall = bounded() ? floor(heardAt) - ceiling(heardAt) : 0;
-    int monotonic = stamp - (int) heardAt - stampMostAhead;
-    boolean alike = Math.abs((int) (wall - monotonic)) < toleranceMillis;
-    long least = Math.min(leastMillis + (heardAt - askedAt) / DRIFT_PARTS, toleranceMillis);
-    return alike && wall > 0 && (wall > toleranceMillis || Math.min(wall, monotonic) > least)
-        ? wall
-        : 0;
   }
 
   /** Starts {@link #keptPace}, if it has been heard since {@code freshFrom}. */

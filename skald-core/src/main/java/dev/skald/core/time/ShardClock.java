@@ -56,6 +56,9 @@ public final class ShardClock {
    */
   record Estimate(long earliest, long now, boolean certain) {}
 
+  /** It goes on from one group's clock to the next. */
+  public final SteadyTime steady;
+
   final int shard;
   private final int self;
   private final Loop loop;
@@ -90,8 +93,18 @@ public final class ShardClock {
   /** When the monotonic clock was last found to have stood still, or may have. */
   private long wokeAt = UNKNOWN;
 
-  /** The same, but only if a peer showed it, so that the wall clock may have stood still too. */
+  /** The same, but only if a peer showed it to a leader, whose wall clock may have stood too. */
   private long stoodStillAt = UNKNOWN;
+
+  // How long frames from before a proven suspension may seem fresh, and what its witness read.
+  private long staleUntil = UNKNOWN;
+  private long aheadOnWaking;
+
+  /** The last date of the batch that this replica sealed last, if it has led ever since, or 0. */
+  long lastOwnDate;
+
+  /** The last date of the batch that the group began with, if this process saw that, or 0. */
+  long foundingDate;
 
   /** When a peer's clock was last newly found ahead of this one, as it is after a suspension. */
   private long overtakenAt = UNKNOWN;
@@ -100,6 +113,11 @@ public final class ShardClock {
   private long steppedAt = UNKNOWN;
 
   public ShardClock(Loop loop, ShardSpec spec, int node) {
+    this(loop, spec, node, new SteadyTime());
+  }
+
+  public ShardClock(Loop loop, ShardSpec spec, int node, SteadyTime steady) {
+    this.steady = steady;
     this.loop = loop;
     shard = spec.id();
     self = node;
@@ -117,6 +135,10 @@ public final class ShardClock {
     ownAheadWhenAsked = ownAhead = loop.wallMillis() - startedAt;
     firstStamp = loop.random().nextInt();
     stopwatch = new Stopwatch(loop, peers.length, CEILING_MILLIS);
+  }
+
+  public void foundedAfter(long date) {
+    foundingDate = date;
   }
 
   /** The room that {@link #writeTo} needs. */
@@ -138,9 +160,12 @@ public final class ShardClock {
 
   /**
    * Takes what a peer's {@link #writeTo} wrote. Returns whether that newly shows this machine's
-   * monotonic clock to have stood still. A peer that restarts with a later clock looks the same.
+   * monotonic clock to have stood still for over {@link #HIDDEN_MILLIS}. A peer that restarts with
+   * a later clock looks the same.
+   *
+   * @param leads whether this replica may have dated anything meanwhile
    */
-  public boolean read(int node, Input frame) {
+  public boolean read(int node, Input frame, boolean leads) {
     long reading = frame.varlong();
     int stamp = frame.i32();
     int index = others.indexOf(node);
@@ -161,19 +186,17 @@ public final class ShardClock {
     if (!wasAhead && reading > own + DISPUTE_MILLIS) {
       overtakenAt = at;
     }
-    long expected = Math.max(latestKnown(at), peer.floorAfterLeap(at));
-    boolean stoodStill = reading > expected + DISPUTE_MILLIS && !peer.ranOn(stamp, at);
-    peer.leapt |= stoodStill;
-    peer.reading = reading;
-    peer.heardAt = at;
-    peer.stamp = stamp;
-    long lost = peer.commonLeap(DISPUTE_MILLIS, TOLERANCE_MILLIS);
-    if (lost > 0 || stoodStill) {
-      stoodStillAt = at;
-      woke(at); // A dead peer's last reading stood still too, and would outvote this one.
-    }
+    lastOwnDate = leads ? lastOwnDate : 0;
+    long lostBefore = peer.leap;
+    long lost = peer.hear(reading, stamp, at, latestKnown(at));
     if (lost > 0) {
-      leastAhead = leastAhead == UNKNOWN ? UNKNOWN : leastAhead + lost;
+      stoodStillAt = leads ? at : stoodStillAt;
+      if (peer.provesSuspension()) {
+        leastAhead += leastAhead != UNKNOWN && peer.bounded() ? lost : 0;
+        staleUntil = at + Math.min(lost, FRESH_MILLIS);
+        aheadOnWaking = reading - at;
+      }
+      woke(at); // A dead peer's last reading stood still too, and would outvote this one.
     }
     int roundTrip = stamp(at) - echo;
     boolean echoed =
@@ -181,7 +204,7 @@ public final class ShardClock {
     peer.echoed(echoed ? roundTrip - ROUNDING_MILLIS : UNKNOWN);
     stopwatch.heard(index, reading, stamp, echoed ? at - roundTrip : UNKNOWN);
     peer.doubtIfSetBack(echoed ? at - roundTrip : at);
-    if (echoed && at - roundTrip + ROUNDING_MILLIS >= Math.max(wokeAt, steppedAt)) {
+    if (echoed && isCurrent(reading, at - roundTrip)) {
       if (reading > own + TOLERANCE_MILLIS && peer.hasStepped(TOLERANCE_MILLIS, FRESH_MILLIS)) {
         stepped(at);
       } else if (reading + roundTrip < own - TOLERANCE_MILLIS
@@ -195,7 +218,16 @@ public final class ShardClock {
         noteAgreement(at);
       }
     }
-    return stoodStill || lost > HIDDEN_MILLIS;
+    return lost > HIDDEN_MILLIS && lostBefore <= HIDDEN_MILLIS;
+  }
+
+  /**
+   * Whether a reading that was asked for then is from after the last step or suspension. A frame
+   * that lay in its socket during a suspension seems as fresh as any, but is behind.
+   */
+  private boolean isCurrent(long reading, long asked) {
+    return asked + ROUNDING_MILLIS >= Math.max(wokeAt, steppedAt)
+        && (asked >= staleUntil || reading - asked >= aheadOnWaking - 2 * TOLERANCE_MILLIS);
   }
 
   /** The latest that the time can be, as round trips have shown it. */
@@ -223,6 +255,18 @@ public final class ShardClock {
       least = among.test(others.get(i)) ? Math.min(least, peers[i].leastRoundTrip()) : least;
     }
     return least == Long.MAX_VALUE ? 0 : Math.max(0, least);
+  }
+
+  /**
+   * The longest suspension that a follower could overlook in a batch that is sent now, if a slow
+   * link makes that more than {@link #HIDDEN_MILLIS}, and otherwise 0.
+   */
+  long hiddenBySlowLink() {
+    long slowest = 0;
+    for (PeerClock peer : peers) {
+      slowest = Math.max(slowest, peer.slowestSince(loop.millis() - FRESH_MILLIS));
+    }
+    return slowest == 0 ? 0 : slowest + HIDDEN_MILLIS;
   }
 
   /** It waits out a doubt, since a ceiling from before a sleep would still seem fresh. */

@@ -2,6 +2,7 @@ package dev.skald.core.time;
 
 import dev.skald.api.Retry;
 import dev.skald.core.port.Loop;
+import dev.skald.core.state.BatchDates;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class ShardTime {
   /** How far {@link #moveOn} may take {@link #now} ahead of the clocks at once. */
   private static final long MOST_MOVED_MILLIS = 2;
 
+  /** The leader that found a suspension this lately may have been dropped with its note of it. */
+  private static final long LATELY_MILLIS = 2000;
+
   private static final long WARNING_MILLIS = 2000;
 
   /** Further than {@link #passed} lags the true time unless a slow clock holds it back. */
@@ -52,6 +56,8 @@ public final class ShardTime {
 
   /** {@link #now}, as the clocks last gave it. */
   private long read;
+
+  private long byClocks;
 
   /** No later {@link #now} is before this, the latest that may have been certain. */
   private long given;
@@ -101,7 +107,8 @@ public final class ShardTime {
   public void readClocks() {
     passed = Math.max(passed, clock.passed());
     ShardClock.Estimate time = clock.estimate(passed);
-    read = Math.max(passed, time.now());
+    byClocks = time.now();
+    read = Math.max(passed, byClocks);
     // Only a predecessor's date can be further ahead, and then it was not certain.
     given = Math.min(given, read + ShardClock.MOST_LEAD_MILLIS);
     now = Math.max(given, read);
@@ -138,9 +145,24 @@ public final class ShardTime {
     given = certain ? now : given;
   }
 
-  /** Whether the machine has been found to have been suspended in the last so long. */
-  boolean stoodStillWithin(long millis) {
-    return stoodStillAt > loop.millis() - millis;
+  /** Notes the dates of a batch that is being sealed, and gives them. */
+  BatchDates sealed(long first, long last) {
+    clock.lastOwnDate = last;
+    return new BatchDates(first, last, last + clock.hiddenBySlowLink());
+  }
+
+  boolean wasFoundedOn(BatchDates committed) {
+    return committed.last() == clock.foundingDate;
+  }
+
+  /** A time by which the last committed batch had begun, whatever its verdict says. */
+  long begunBy(BatchDates committed) {
+    if (stoodStillAt > loop.millis() - LATELY_MILLIS) {
+      return now;
+    }
+    // Only its maker can tell whether a suspension too short for a refusal came just before it.
+    long hidden = committed.last() == clock.lastOwnDate ? 0 : ShardClock.HIDDEN_MILLIS;
+    return Math.min(now, committed.last() + hidden);
   }
 
   /** One frame that was slow to arrive lowers {@link #earliest}, so the best of late is kept. */
@@ -245,6 +267,11 @@ public final class ShardTime {
   /** A time that is not behind the true one, from which deadlines and lifetimes are counted. */
   public long now() {
     return now;
+  }
+
+  /** As {@link #now}, but it goes back if the clocks do. */
+  public long byClocks() {
+    return byClocks;
   }
 
   /** A time that two clocks have passed, by which work falls due. It never goes back. */

@@ -99,12 +99,12 @@ class ShardClockTest {
     int peer = (leader + 1) % 3;
     errors[leader] = -20_000;
     time += 5000;
-    clocks[peer].read(leader, frameOf(leader));
+    clocks[peer].read(leader, frameOf(leader), true);
     Input late = frameOf(peer);
     start(leader);
     time += 5000;
     roundTrip(leader, peer, 0, 0);
-    clocks[leader].read(peer, late);
+    clocks[leader].read(peer, late, true);
     assertThat(clocks[leader].now()).isBetween(time, time + 2);
   }
 
@@ -216,7 +216,7 @@ class ShardClockTest {
     sleep(span, 0);
     errors[0] -= span;
 
-    clocks[0].read(1, frameOf(1));
+    clocks[0].read(1, frameOf(1), true);
     assertThat(clocks[0].now()).isGreaterThanOrEqualTo(time);
     talk(0, 1);
     assertThat(clocks[0].now()).isBetween(time, time + 2);
@@ -278,8 +278,8 @@ class ShardClockTest {
         start(1);
       }
 
-      clocks[1].read(0, frameOf(0));
-      clocks[1].read(0, frameOf(0));
+      clocks[1].read(0, frameOf(0), true);
+      clocks[1].read(0, frameOf(0), true);
 
       assertThat(clocks[1].hasHeardUs(0)).isFalse();
       assertThat(roundTrip(0, 1, delay, delay)).isTrue();
@@ -302,6 +302,29 @@ class ShardClockTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {60, 240, 810})
+  void aDeadPeersLateFrameDoesNotOutvoteTheWitnessOfASuspension(long millis) {
+    talk(0, 1);
+    roundTrip(0, 2, 0, 0);
+    Input question = frameOf(0);
+    sleep(20, 0);
+    errors[0] -= 20;
+    clocks[2].read(0, question, false);
+    sleep(10, 0);
+    errors[0] -= 10;
+    Input late = frameOf(2);
+    sleep(millis - 30, 0);
+    errors[0] -= millis - 30;
+
+    roundTrip(0, 1, 1, 1);
+    roundTrip(0, 1, 1, 1);
+    time += 10;
+    clocks[0].read(2, late, true);
+
+    assertThat(clocks[0].now()).isGreaterThanOrEqualTo(time - 1);
+  }
+
   @Test
   void framesThatPiledUpDuringASuspensionShowIt() {
     talk(0, 1);
@@ -312,7 +335,7 @@ class ShardClockTest {
       waiting.add(frameOf(1));
     }
 
-    assertThat(waiting).filteredOn(frame -> clocks[0].read(1, frame)).hasSize(1);
+    assertThat(waiting).filteredOn(frame -> clocks[0].read(1, frame, true)).hasSize(1);
   }
 
   @ParameterizedTest
@@ -397,7 +420,7 @@ class ShardClockTest {
     errors[peer] = 0;
     start(peer);
 
-    clocks[leader].read(peer, frameOf(peer));
+    clocks[leader].read(peer, frameOf(peer), true);
     assertThat(clocks[leader].estimate(0).certain()).isFalse();
 
     roundTrip(leader, peer, 0, 0);
@@ -428,10 +451,10 @@ class ShardClockTest {
   private boolean roundTrip(int leader, int peer, long there, long back) {
     Input question = frameOf(leader);
     time += there;
-    clocks[peer].read(leader, question);
+    clocks[peer].read(leader, question, true);
     Input answer = frameOf(peer);
     time += back;
-    return clocks[leader].read(peer, answer);
+    return clocks[leader].read(peer, answer, true);
   }
 
   private Input frameOf(int node) {

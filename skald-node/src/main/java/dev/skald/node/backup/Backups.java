@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -67,14 +68,18 @@ public final class Backups implements AutoCloseable {
     metrics.counter("skald.archive.failures", () -> shipper == null ? 0 : shipper.failures.get());
   }
 
-  /** See {@link Restorable#time}. It is empty unless the archive is on. */
+  /** The second that names {@link Restorable#time}. It is empty unless the archive is on. */
   public OptionalLong restorable() {
-    return watch == null ? OptionalLong.empty() : OptionalLong.of(watch.restorable());
+    return watch == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(Cuts.secondFrom(watch.restorable()));
   }
 
-  /** Whether this node's replicas know that the archive has a second which is later than that. */
-  public boolean hasArchived(long time) {
-    return host.archive().reaches().stream().allMatch(shard -> Cuts.secondOf(shard.cut()) > time);
+  /** Gives a test of whether this node's replicas know the archive to have all that is done now. */
+  public BooleanSupplier archivesThePresent() {
+    long time = Math.max(System.currentTimeMillis(), host.archive().clock.latestSecond());
+    return () ->
+        host.archive().reaches().stream().allMatch(shard -> Cuts.secondOf(shard.cut()) > time);
   }
 
   private long ofSchedule(ToLongFunction<Schedule> figure) {

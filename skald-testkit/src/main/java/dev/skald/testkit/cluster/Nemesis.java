@@ -677,6 +677,14 @@ public final class Nemesis {
       peer.crash();
       repairs.after(millis + duration(), peer::start);
     }
+    if (random.nextInt(3) == 0) {
+      // A peer that has restarted can't show by its monotonic clock that this one stood still.
+      Node peer = peersOf(node, shards.getFirst()).getFirst();
+      if (peer.up()) {
+        peer.crash();
+        repairs.after(random.nextLong(millis), peer::start);
+      }
+    }
     int ownRound = round;
     suspensions.add(
         node,

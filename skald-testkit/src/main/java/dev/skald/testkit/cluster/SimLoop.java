@@ -203,6 +203,11 @@ final class SimLoop implements Loop {
   }
 
   @Override
+  public long elapsedMillis() {
+    return millis() + time.skippedMillis();
+  }
+
+  @Override
   public long wallMillis() {
     return time.trueMillis() + node.clockError();
   }

@@ -91,4 +91,8 @@ public final class Timeline {
   public void skip(long millis) {
     skippedMillis += Math.max(0, millis);
   }
+
+  long skippedMillis() {
+    return skippedMillis;
+  }
 }
