@@ -88,10 +88,10 @@ final class EarlierDeadLetters {
   /** The matches by their offsets. Contents are compared too, since a topic can be made again. */
   Map<Long, Match> in(TopicPartition partition) {
     Replay replay = replays.get(partition.toString());
-    if (replay == null || letters.isEmpty()) {
-      return Map.of();
-    }
     Map<Long, Match> matches = new HashMap<>();
+    if (replay == null || letters.isEmpty()) {
+      return matches;
+    }
     topics.read(
         partition,
         replay.from(),
