@@ -1,11 +1,8 @@
 package dev.skald.node.loop;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.nio.channels.SocketChannel;
-import java.util.ArrayList;
-import java.util.List;
+import com.sun.jna.LastErrorException;
+import com.sun.jna.Platform;
+import dev.skald.node.thread.LibC;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -14,8 +11,11 @@ import org.slf4j.LoggerFactory;
  * load.
  */
 public final class FileTable {
-  /** One past a power of two, so that the table then has room for twice as many. */
-  private static final int FILES = 8193;
+  /** A table that holds this descriptor has room for twice as many. */
+  private static final int DESCRIPTOR = 8192;
+
+  private static final int STANDARD_ERROR = 2;
+  private static final int F_DUPFD_CLOEXEC = 1030;
 
   private FileTable() {}
 
@@ -24,25 +24,13 @@ public final class FileTable {
     Thread.ofPlatform().name("skald-file-table").daemon().start(FileTable::grow);
   }
 
-  private static void grow() {
-    long limit =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : 0;
-    List<SocketChannel> held = new ArrayList<>();
+  static void grow() {
     try {
-      try {
-        while (held.size() < Math.min(FILES, limit / 2)) {
-          held.add(SocketChannel.open());
-        }
-      } finally {
-        for (SocketChannel socket : held) {
-          socket.close();
-        }
+      if (Platform.isLinux()) {
+        LibC.call("close", LibC.call("fcntl", STANDARD_ERROR, F_DUPFD_CLOEXEC, DESCRIPTOR));
       }
-    } catch (IOException shortOfFiles) {
-      LoggerFactory.getLogger(FileTable.class)
-          .debug("The file table will grow on demand", shortOfFiles);
+    } catch (LastErrorException | LinkageError e) {
+      LoggerFactory.getLogger(FileTable.class).debug("The file table will grow on demand", e);
     }
   }
 }

@@ -34,13 +34,15 @@ public final class Tls {
 
   private Tls() {}
 
-  /** Throws {@link ConfigException} unless the certificate is this very node's, and in date. */
+  /**
+   * Throws {@link ConfigException} unless the certificate names this very node, and is in date. Its
+   * signature is left to {@link #peers}, since a process takes up to half a second over its first.
+   */
   public static void checkPeerCertificate(NodeConfig config) {
     Identity identity = config.peer().identity();
     X509Certificate own = certificate(identity.certificate());
     NodeName self = NodeName.of(config);
     try {
-      own.verify(certificate(config.peer().authority()).getPublicKey());
       own.checkValidity();
       if (!NodeName.of(own).equals(self)) {
         throw new CertificateException(
@@ -58,6 +60,7 @@ public final class Tls {
     X509Certificate authority = certificate(config.peer().authority());
     KeyedCertificate own = read(identity);
     try {
+      own.chain().getFirst().verify(authority.getPublicKey());
       return new Peers(
           NodeName.of(config),
           SslContextBuilder.forClient()
@@ -73,7 +76,7 @@ public final class Tls {
               .clientAuth(ClientAuth.REQUIRE)
               .protocols("TLSv1.3")
               .build());
-    } catch (SSLException | IllegalArgumentException e) {
+    } catch (GeneralSecurityException | SSLException | IllegalArgumentException e) {
       throw unusable(identity, e);
     }
   }

@@ -28,7 +28,7 @@ public final class Affinity {
 
   private static void callUnlessEnded(String function, int thread, long[] mask) {
     try {
-      Priorities.call(function, thread, MASK_BYTES, mask);
+      LibC.call(function, thread, MASK_BYTES, mask);
     } catch (LastErrorException e) {
       if (e.getErrorCode() != NO_SUCH_THREAD) {
         throw e;

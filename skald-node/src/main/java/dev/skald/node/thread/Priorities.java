@@ -1,6 +1,5 @@
 package dev.skald.node.thread;
 
-import com.sun.jna.Function;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Platform;
 import java.io.IOException;
@@ -61,7 +60,7 @@ public final class Priorities {
         "Compaction",
         () -> {
           for (int thread : NativeThreads.named("rocksdb:low")) {
-            call("sched_setscheduler", thread, SCHED_BATCH, new int[] {0});
+            LibC.call("sched_setscheduler", thread, SCHED_BATCH, new int[] {0});
           }
         });
   }
@@ -79,22 +78,17 @@ public final class Priorities {
         Thread.currentThread().getName(),
         () -> {
           byte[] attributes = new byte[SCHED_ATTR_BYTES];
-          call("syscall", setAttributes + 1, THIS_THREAD, attributes, SCHED_ATTR_BYTES, 0);
+          LibC.call("syscall", setAttributes + 1, THIS_THREAD, attributes, SCHED_ATTR_BYTES, 0);
           ByteBuffer.wrap(attributes)
               .order(ByteOrder.nativeOrder())
               .putLong(SCHED_FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK)
               .putLong(SCHED_RUNTIME_OFFSET, SHORTEST_SLICE_NANOS);
-          call("syscall", setAttributes, THIS_THREAD, attributes, 0);
+          LibC.call("syscall", setAttributes, THIS_THREAD, attributes, 0);
         });
   }
 
   private static void lower(int thread) {
-    call("setpriority", PRIO_PROCESS, thread, NICENESS);
-  }
-
-  static void call(String function, Object... arguments) {
-    Function.getFunction(Platform.C_LIBRARY_NAME, function, Function.THROW_LAST_ERROR)
-        .invokeInt(arguments);
+    LibC.call("setpriority", PRIO_PROCESS, thread, NICENESS);
   }
 
   private static void attempt(String whose, Change change) {

@@ -222,6 +222,19 @@ class ClusterSetupTest {
   }
 
   @Test
+  void aCertificateThatAnotherAuthorityHasSignedIsRefused(@TempDir Path other) throws IOException {
+    NodeConfig config =
+        NodeConfig.load(ClusterSetup.onLoopback(3, 9000).write(dir).nodes().getFirst().config());
+    ClusterSetup.onLoopback(3, 9000).write(other);
+    Files.writeString(
+        config.peer().authority(), Files.readString(other.resolve("n1/authority.crt")));
+
+    assertThatThrownBy(() -> Tls.peers(config))
+        .hasMessageContaining("Can't use the certificate")
+        .hasMessageContaining("Signature");
+  }
+
+  @Test
   void everyCertificateInUseIsWatchedAndNoOther() throws IOException {
     Path file = ClusterSetup.onLoopback(3, 9000).write(dir).nodes().getFirst().config();
     String https =
