@@ -4,6 +4,7 @@ import dev.skald.api.App;
 import dev.skald.core.cluster.ClusterMap;
 import dev.skald.core.host.Host;
 import dev.skald.core.port.Observer;
+import dev.skald.core.scheduler.Load;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.node.api.Api;
 import dev.skald.node.api.Core;
@@ -17,6 +18,7 @@ import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.http.HttpServer;
 import dev.skald.node.loop.CoreDivision;
+import dev.skald.node.loop.LightLoops;
 import dev.skald.node.loop.Reactor;
 import dev.skald.node.loop.Sockets;
 import dev.skald.node.loop.Watchdog;
@@ -162,6 +164,7 @@ final class Node {
         new Callers(
             reactors,
             config.loops(),
+            this::loadOf,
             config.outboundConnections(),
             config.memory().answers(),
             config.data());
@@ -385,14 +388,23 @@ final class Node {
     chores.scheduleWithFixedDelay(
         trimmer, 0, NativeHeapTrimmer.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     chores.scheduleWithFixedDelay(
-        chore(new CoreDivision(reactors, config.router() ? reactors.size() : config.loops())),
-        0,
-        CoreDivision.PERIOD_MILLIS,
-        TimeUnit.MILLISECONDS);
+        chore(coreDivision()), 0, CoreDivision.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     chores.scheduleWithFixedDelay(chore(() -> FileBudget.apply(server)), 0, 1, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         chore(() -> certificates.warnings(Instant.now()).forEach(LOG::warn)), 0, 1, TimeUnit.DAYS);
     return chores;
+  }
+
+  private Load loadOf(int loop) {
+    return host.load().of(loop);
+  }
+
+  private CoreDivision coreDivision() {
+    int shardLoops = config.router() ? reactors.size() : config.loops();
+    return new CoreDivision(
+        reactors,
+        shardLoops,
+        new LightLoops(reactors.size(), shardLoops, host::turnsOn, this::loadOf));
   }
 
   private void addMeters(Transport.Counters peers, CertificateWatch certificates) {

@@ -188,6 +188,11 @@ public final class Host {
     return env.load();
   }
 
+  /** The turns that a loop's shards have run, and the sagas that they have started. */
+  public long turnsOn(int loop) {
+    return workers.get(loop).shards().turns();
+  }
+
   public NodeHealth health() {
     return health;
   }

@@ -24,6 +24,11 @@ public final class HostLoad {
     return meter;
   }
 
+  /** That of one loop, counted in the order in which they were added. */
+  public Load of(int loop) {
+    return loops.get(loop).load();
+  }
+
   /** That of the loop which is worst off, since work can't pass from one loop to another. */
   public Load now() {
     Load worst = Load.IDLE;

@@ -20,7 +20,10 @@ import org.slf4j.LoggerFactory;
  * Divides a node's cores among its loops while they are busy, so that no two share one. Linux wakes
  * a loop wherever it finds room, and on a nearly full node that is often behind another loop. The
  * log's writer, which wakes a thousand times a second, joins the loops without shards if there are
- * any. All other threads may still use any core. See journal/a-core-for-each-loop.md.
+ * any. See journal/a-core-for-each-loop.md.
+ *
+ * <p>While some loops lead far more than others, stores and the optimising compiler keep to the
+ * cores of the {@link LightLoops}. All other threads may use any core.
  *
  * <p>Loops that are kept from their cores stop being busy, and are then freed.
  */
@@ -39,15 +42,21 @@ public final class CoreDivision implements Runnable {
   /** As much of the thread's name as the kernel keeps. */
   private static final String LOG_WRITER = "skald-log-write";
 
+  /** How the names begin of the threads that run for long, and that no request waits for. */
+  private static final List<String> BACKGROUND =
+      List.of("skald-store", "skald-merge", "rocksdb:", "C2 Compiler", "skald-heap-touc");
+
   private final List<Reactor> loops;
+  private final LightLoops lightLoops;
+  private final Map<Integer, String> names = new HashMap<>();
   private final int shardLoops;
   private final long[] cpuNanos;
   private long lookedAt = System.nanoTime();
   private int periodsLeft;
   private boolean possible = Platform.isLinux();
 
-  /** The cores of each thread that has been confined. */
-  private Map<Integer, BitSet> confined = Map.of();
+  /** Each set of cores to which a thread has been confined, and which others may inherit. */
+  private final Set<BitSet> confinements = new HashSet<>();
 
   /** The threads that have been seen to inherit no such cores. */
   private Set<Integer> free = Set.of();
@@ -57,8 +66,9 @@ public final class CoreDivision implements Runnable {
    *
    * @param shardLoops how many of the first {@code loops} hold shards
    */
-  public CoreDivision(List<Reactor> loops, int shardLoops) {
+  public CoreDivision(List<Reactor> loops, int shardLoops, LightLoops lightLoops) {
     this.loops = loops;
+    this.lightLoops = lightLoops;
     this.shardLoops = shardLoops;
     cpuNanos = new long[loops.size()];
   }
@@ -85,14 +95,15 @@ public final class CoreDivision implements Runnable {
 
   void follow(double busy) {
     periodsLeft = busy >= BUSY ? LULL_PERIODS : Math.max(0, periodsLeft - 1);
-    if (periodsLeft == 0 && confined.isEmpty()) {
+    BitSet light = lightLoops.look();
+    if (periodsLeft == 0 && confinements.isEmpty()) {
       return;
     }
     try {
       BitSet all = Affinity.of(NativeThreads.current());
       Set<Integer> threads = new HashSet<>(NativeThreads.all());
       boolean divides = periodsLeft > 0 && all.cardinality() >= loops.size();
-      change(divides ? divide(all, threads) : Map.of(), all, threads);
+      change(divides ? divide(all, light, threads) : Map.of(), all, threads);
     } catch (IOException | LastErrorException | LinkageError e) {
       possible = false;
       LOG.info("Busy loops may share a core, which slows requests: {}", e.toString());
@@ -100,20 +111,26 @@ public final class CoreDivision implements Runnable {
   }
 
   /** Deals out all the cores, so that loops have room to move on a machine that is shared. */
-  private Map<Integer, BitSet> divide(BitSet all, Set<Integer> threads) {
+  private Map<Integer, BitSet> divide(BitSet all, BitSet light, Set<Integer> threads) {
     int[] cores = all.stream().toArray();
     Map<Integer, BitSet> parts = new HashMap<>();
     BitSet withoutShards = new BitSet();
+    BitSet ofLightLoops = new BitSet();
     for (int i = 0; i < cores.length; i++) {
       LoopThread thread = loops.get(i % loops.size()).thread();
       if (thread != null && thread.kernelId != 0) {
         parts.computeIfAbsent(thread.kernelId, id -> new BitSet()).set(cores[i]);
       }
       withoutShards.set(cores[i], i % loops.size() >= shardLoops);
+      ofLightLoops.set(cores[i], light.get(i % loops.size()));
     }
-    for (int thread : withoutShards.isEmpty() ? Set.<Integer>of() : threads) {
-      if (!free.contains(thread) && NativeThreads.nameOf(thread).startsWith(LOG_WRITER)) {
+    names.keySet().retainAll(threads);
+    for (int thread : threads) {
+      String name = names.computeIfAbsent(thread, NativeThreads::nameOf);
+      if (!withoutShards.isEmpty() && name.startsWith(LOG_WRITER)) {
         parts.put(thread, withoutShards);
+      } else if (!ofLightLoops.isEmpty() && BACKGROUND.stream().anyMatch(name::startsWith)) {
+        parts.put(thread, ofLightLoops);
       }
     }
     return parts;
@@ -127,16 +144,19 @@ public final class CoreDivision implements Runnable {
             Affinity.set(thread, cores);
           }
         });
+    confinements.addAll(parts.values());
     threads.removeAll(parts.keySet());
     // A thread that is freed here may have started another since the list was made.
     boolean anyFreed = false;
     for (int thread : threads) {
-      if (!free.contains(thread) && confined.containsValue(Affinity.of(thread))) {
+      if (!free.contains(thread) && confinements.contains(Affinity.of(thread))) {
         Affinity.set(thread, all);
         anyFreed = true;
       }
     }
     free = parts.isEmpty() ? Set.of() : threads;
-    confined = parts.isEmpty() && anyFreed ? confined : parts;
+    if (parts.isEmpty() && !anyFreed) {
+      confinements.clear();
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.skald.node.loop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.skald.core.scheduler.Load;
 import dev.skald.node.TestLoops;
 import dev.skald.node.thread.Affinity;
 import dev.skald.node.thread.NativeThreads;
@@ -18,7 +19,9 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class CoreDivisionTest {
   private final TestLoops loops = new TestLoops(2).start();
-  private final CoreDivision division = new CoreDivision(loops.all, 1);
+  private final long[] turns = new long[2];
+  private final Load[] loads = {Load.IDLE, Load.IDLE};
+  private CoreDivision division = withShardLoops(1);
   private final BitSet all = ownCores();
 
   @BeforeEach
@@ -31,6 +34,11 @@ class CoreDivisionTest {
   void stop() {
     endDivision();
     loops.close();
+  }
+
+  private CoreDivision withShardLoops(int count) {
+    return new CoreDivision(
+        loops.all, count, new LightLoops(2, count, loop -> turns[loop], loop -> loads[loop]));
   }
 
   private static BitSet ownCores() {
@@ -85,6 +93,38 @@ class CoreDivisionTest {
       assertThat(writer.submit(CoreDivisionTest::ownCores).get()).isEqualTo(coresOf(1));
       endDivision();
       assertThat(writer.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+    }
+  }
+
+  @Test
+  void storesKeepOffTheCoreOfALoopThatLeadsMoreWhileAnotherKeepsUp() throws Exception {
+    division = withShardLoops(2);
+    try (ExecutorService store =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("skald-store").factory())) {
+      assertThat(store.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+      runTurns(110, 100);
+      assertThat(store.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+      runTurns(200, 100);
+      assertThat(store.submit(CoreDivisionTest::ownCores).get()).isEqualTo(coresOf(1));
+      runTurns(100, 200);
+      assertThat(store.submit(CoreDivisionTest::ownCores).get()).isEqualTo(coresOf(0));
+
+      loads[0] = new Load(1, 1);
+      runTurns(100, 200);
+      assertThat(store.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+      loads[0] = Load.IDLE;
+      runTurns(100, 200);
+      endDivision();
+      assertThat(store.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+    }
+  }
+
+  /** For a second. */
+  private void runTurns(int first, int second) {
+    for (int i = 0; i < 10; i++) {
+      turns[0] += first;
+      turns[1] += second;
+      division.follow(0.9);
     }
   }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skald.api.Http;
 import dev.skald.api.Service;
 import dev.skald.core.port.NotSentException;
+import dev.skald.core.scheduler.Load;
 import dev.skald.node.TestLoops;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.ClusterSetup;
@@ -478,7 +479,7 @@ class SecureCallsTest {
 
   /** The first loop's sender, once it has enough calls open to pass the next ones on. */
   private Callers.Sender withManyOpen(TestLoops two, URI uri) {
-    Callers.Sender sender = new Callers(two.all, 1, 100, 2 << 20, spills).of(0);
+    Callers.Sender sender = new Callers(two.all, 1, loop -> Load.IDLE, 100, 2 << 20, spills).of(0);
     for (int i = 0; i < Callers.FEW; i++) {
       var unused =
           sender.send(service, Http.post(uri.resolve("/silent"), i), 60_000, Long.MAX_VALUE);
