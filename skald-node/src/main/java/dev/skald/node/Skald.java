@@ -118,6 +118,7 @@ public final class Skald implements AutoCloseable {
     FileTable.growSoon();
     if (System.getProperty(MANIFEST_PROPERTY) == null) {
       HeapToucher.touchSoon();
+      CoreClasses.initialiseSoon();
     }
     return start(config, app.apply(config));
   }

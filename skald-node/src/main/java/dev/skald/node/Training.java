@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
 /**
  * Puts nodes in this process under a made-up load, on loopback, so that the JVM learns and compiles
  * their code. It uses nothing of the user's application or cluster. For the start-up cache there
- * are three nodes, of which one restarts, and a shard splits. A node that {@linkplain WarmUp warms
- * up} runs one.
+ * are three nodes, of which one dies and returns, and a shard splits. A node that {@linkplain
+ * WarmUp warms up} runs one.
  */
 public final class Training {
   private static final int NODES = 3;
@@ -35,6 +35,9 @@ public final class Training {
 
   /** For each stage. A slow machine gets a shorter training, rather than a longer wait. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** Long enough for a dead node's peers to leave it out, and for its entries to leave memory. */
+  private static final Duration ABSENCE = Duration.ofSeconds(3);
 
   /** The run must not load this. It is added to the cache afterwards: see {@code AotCache}. */
   interface Unused {}
@@ -69,6 +72,7 @@ public final class Training {
   /** The one argument is the prepared folder, which the caller deletes. */
   public static void main(String[] args) {
     System.setProperty("io.netty.leakDetection.level", "disabled"); // As in a real node.
+    CoreClasses.initialiseSoon();
     try {
       System.out.println(run(Path.of(args[0]), REQUESTS, TIMEOUT, new ArrayList<>()));
     } catch (IOException | RuntimeException | Error e) {
@@ -95,14 +99,29 @@ public final class Training {
       try (Visitors visitors = new Visitors(addresses, nodes.getFirst().token())) {
         // The restart comes early, because a method's profile is complete once it is compiled.
         Node.await(timeout, () -> visitors.answered() >= requests / 20);
-        nodes.removeLast().close();
-        nodes.add(start(NodeConfig.load(configs.getLast()), courier));
-        Node.await(timeout, nodes.getLast()::healthy);
+        loseANodeUnderACrowd(nodes, NodeConfig.load(configs.getLast()), courier, timeout);
         split(nodes.getFirst(), visitors, timeout);
         long enough = Math.max(requests, visitors.answered() + requests / 3);
         Node.await(timeout, () -> visitors.answered() >= enough);
         return visitors.answers();
       }
+    }
+  }
+
+  /**
+   * The compiler leaves out the branches that the profiles have never taken, and discards the code
+   * when one is. A death, long queues, refusals and catching up take many, all over the hottest
+   * code, at the moment when the survivors have no time to compile it again.
+   */
+  private static void loseANodeUnderACrowd(
+      List<Skald> nodes, NodeConfig last, CourierServer courier, Duration timeout) {
+    List<URI> addresses = nodes.stream().map(Skald::uri).toList();
+    try (Visitors crowd = Visitors.crowd(addresses, nodes.getFirst().token())) {
+      Node.await(timeout, () -> crowd.answered() >= Visitors.CROWD);
+      nodes.removeLast().close();
+      Node.await(ABSENCE, () -> false);
+      nodes.add(start(last, courier));
+      Node.await(timeout, nodes.getLast()::healthy);
     }
   }
 

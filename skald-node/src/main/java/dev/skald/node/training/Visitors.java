@@ -15,13 +15,21 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The {@link Library}'s clients. Each sends a mix of requests, one after another. */
 public final class Visitors implements AutoCloseable {
+  /** So many overload cold nodes. */
+  public static final int CROWD = 1000;
+
+  /** A crowd's requests are numbered from here, so that their ids and keys are its own. */
+  private static final long CROWDS_FIRST = 1_000_000_000;
+
   private static final int CLIENTS = 96;
+  private static final int FLOOD_CALLS = 1000;
   private static final int REQUESTS_A_CONNECTION = 100;
   private static final int TIMEOUT_MILLIS = 10_000;
   private static final long RECONNECT_NANOS = 20_000_000;
 
   private final List<URI> nodes;
   private final String headers;
+  private final long first;
   private final AtomicLong sent = new AtomicLong();
   private final AtomicLong answered = new AtomicLong();
   private final Map<String, Long> answers = new ConcurrentHashMap<>();
@@ -31,9 +39,19 @@ public final class Visitors implements AutoCloseable {
   private record Request(String kind, String line, String header, String body) {}
 
   public Visitors(List<URI> nodes, String token) {
+    this(nodes, token, CLIENTS, 0);
+  }
+
+  /** More clients than the nodes can keep up with. */
+  public static Visitors crowd(List<URI> nodes, String token) {
+    return new Visitors(nodes, token, CROWD, CROWDS_FIRST);
+  }
+
+  private Visitors(List<URI> nodes, String token, int count, long first) {
     this.nodes = nodes;
+    this.first = first;
     headers = headers(token);
-    for (int i = 0; i < CLIENTS; i++) {
+    for (int i = 0; i < count; i++) {
       SplittableRandom random = new SplittableRandom(i);
       clients.add(Thread.ofPlatform().daemon().start(() -> visit(random)));
     }
@@ -93,20 +111,23 @@ public final class Visitors implements AutoCloseable {
   }
 
   private Request next(SplittableRandom random) {
-    long number = sent.incrementAndGet();
+    long number = first + sent.incrementAndGet();
     String wait = "\r\nPrefer: wait=5";
     int percent = random.nextInt(100);
-    if (percent < 72) {
+    if (percent < 1 && first > 0) {
+      return new Request("flood", "POST /v1/batch", "", batch(number, FLOOD_CALLS, random));
+    } else if (percent < 72) {
       return new Request("saga", "PUT " + saga(number), wait, borrow(number));
     } else if (percent < 74) {
       return new Request("start", "PUT " + saga(number), "", borrow(number));
     } else if (percent < 77) {
-      long earlier = Math.max(1, number - random.nextInt(2 * CLIENTS));
+      long earlier = Math.max(first + 1, number - random.nextInt(2 * CLIENTS));
       return new Request("repeat", "PUT " + saga(earlier), wait, borrow(earlier));
     } else if (percent < 80) {
-      return new Request("status", "GET " + saga(random.nextLong(number)), "", "");
+      return new Request("status", "GET " + saga(random.nextLong(first, number)), "", "");
     } else if (percent < 85) {
-      return new Request("batch", "POST /v1/batch", "", batch(number, random));
+      return new Request(
+          "batch", "POST /v1/batch", "", batch(number, 1 + random.nextInt(80), random));
     }
     String member = "/v1/objects/member/" + member(random);
     String key = "\r\nIdempotency-Key: call-" + number;
@@ -140,9 +161,9 @@ public final class Visitors implements AutoCloseable {
         + (random.nextBoolean() ? "\"}}" : "\"},\"remark\":\"Leave it by the door.\"}");
   }
 
-  private static String batch(long number, SplittableRandom random) {
+  private static String batch(long number, int count, SplittableRandom random) {
     StringJoiner calls = new StringJoiner(",", "[", "]");
-    for (int i = random.nextInt(80); i >= 0; i--) {
+    for (int i = 0; i < count; i++) {
       calls.add(
           ("{\"type\":\"member\",\"key\":\"" + member(random) + "\",\"handler\":\"visit\"")
               + (",\"body\":" + visit(number, random))
