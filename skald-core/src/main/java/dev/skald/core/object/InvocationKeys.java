@@ -10,15 +10,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the keys of the next few calls' rows, and has those rows read together. */
 final class InvocationKeys {
-  /** {@code answer} is null if the call has no idempotency key. */
-  record Of(Request.Invoke call, Key object, @Nullable Key answer) {
+  /** A call's keys, and what {@link Rows#readAhead} has said of each. */
+  static final class Of {
+    private final Request.Invoke call;
+    private final Key object;
+    private long objectAbsentBefore = Rows.UNPROVEN;
+
+    /** Null if the call has no idempotency key. */
+    final @Nullable Key answer;
+
+    long answerAbsentBefore = Rows.UNPROVEN;
+
     private Of(Request.Invoke call) {
-      this(
-          call,
-          ObjectRow.keyOf(call.address()),
-          call.idempotencyKey().isEmpty()
-              ? null
-              : Invocations.keyOf(call.address(), call.idempotencyKey()));
+      this.call = call;
+      object = ObjectRow.keyOf(call.address());
+      String key = call.idempotencyKey();
+      answer = key.isEmpty() ? null : Invocations.keyOf(call.address(), key);
+    }
+
+    ObjectRow loadObject(Rows rows) {
+      return ObjectRow.load(rows, call.address(), object, objectAbsentBefore);
     }
   }
 
@@ -45,8 +56,14 @@ final class InvocationKeys {
       }
     }
     if (objects.size() > 1) {
-      rows.readAhead(objects);
-      rows.expectAbsent(answers);
+      long[] ofObjects = rows.readAhead(objects);
+      long[] ofAnswers = rows.readAhead(answers);
+      int object = 0;
+      int answer = 0;
+      for (Of keys : expected) {
+        keys.objectAbsentBefore = ofObjects[object++];
+        keys.answerAbsentBefore = keys.answer == null ? Rows.UNPROVEN : ofAnswers[answer++];
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Row;
+import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
@@ -124,10 +125,11 @@ final class Invocations {
   /** The key is checked first, since a build that lacks the handler must still answer a repeat. */
   Response call(Address address, Request.Invoke request) throws Failure {
     InvocationKeys.Of keys = invocationKeys.take(request);
-    Key key = keys.answer();
+    Key key = keys.answer;
+    long absentBefore = keys.answerAbsentBefore;
     RecordKey record = RecordKey.parse(request.idempotencyKey());
     if (key == null || request.offer() != null) {
-      return run(ObjectRow.load(context.rows, address, keys.object()), request, null, record);
+      return run(keys.loadObject(context.rows), request, null, record);
     }
     if (request.isFromWebhook()) {
       // Another copy may have found no key here, and be on its way with an offer.
@@ -141,9 +143,10 @@ final class Invocations {
           return outcomeOf(first, request);
         }
         key = keyOf(address, first.key().text());
+        absentBefore = Rows.UNPROVEN;
       }
     }
-    Remembered earlier = recall(context, key);
+    Remembered earlier = recall(context, key, absentBefore);
     if (earlier != null) {
       if (!body.repeats(earlier.digest(), codecOf(request), () -> firstBody(request, earlier))) {
         throw new Failure(
@@ -154,7 +157,7 @@ final class Invocations {
           ? earlier.response()
           : new FirstAnswers(context).ofCall(handler, earlier.response(), earlier.migrations());
     }
-    ObjectRow object = ObjectRow.load(context.rows, address, keys.object());
+    ObjectRow object = keys.loadObject(context.rows);
     Response response = runOrRefuse(object, request, body, record);
     Head entry = object.journal;
     long migrations = context.catalog.keptResults().migrationsHash();
@@ -180,7 +183,7 @@ final class Invocations {
   }
 
   private boolean isHandled(Address object, String key) {
-    if (recall(context, keyOf(object, key)) != null) {
+    if (recall(context, keyOf(object, key), Rows.UNPROVEN) != null) {
       return true;
     }
     RecordKey record = RecordKey.parse(key);
@@ -226,7 +229,7 @@ final class Invocations {
   }
 
   static @Nullable Response answerUnder(TurnContext context, Address object, String key) {
-    Remembered remembered = recall(context, keyOf(object, key));
+    Remembered remembered = recall(context, keyOf(object, key), Rows.UNPROVEN);
     return remembered == null ? null : remembered.response();
   }
 
@@ -235,8 +238,8 @@ final class Invocations {
         key, new Remembered(context.expiry(), digest, response, Head.NONE, 0, false));
   }
 
-  private static @Nullable Remembered recall(TurnContext context, Key key) {
-    Remembered remembered = context.rows.get(key, Remembered::read);
+  private static @Nullable Remembered recall(TurnContext context, Key key, long absentBefore) {
+    Remembered remembered = context.rows.get(key, absentBefore, Remembered::read);
     return remembered == null || context.keyHasExpired(remembered.expiresAt()) ? null : remembered;
   }
 

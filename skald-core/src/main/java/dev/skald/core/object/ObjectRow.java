@@ -59,11 +59,11 @@ final class ObjectRow implements Row {
   }
 
   static ObjectRow load(Rows rows, Address address) {
-    return load(rows, address, keyOf(address));
+    return load(rows, address, keyOf(address), Rows.UNPROVEN);
   }
 
-  static ObjectRow load(Rows rows, Address address, Key key) {
-    ObjectRow stored = rows.get(key, in -> new ObjectRow(address, key).restore(in));
+  static ObjectRow load(Rows rows, Address address, Key key, long absentBefore) {
+    ObjectRow stored = rows.get(key, absentBefore, in -> new ObjectRow(address, key).restore(in));
     return stored != null ? stored : new ObjectRow(address, key);
   }
 

@@ -1,9 +1,7 @@
 package dev.skald.core.object;
 
 import dev.skald.core.channel.Envelope;
-import dev.skald.core.state.Key;
 import dev.skald.core.state.Rows;
-import dev.skald.core.state.Table;
 import java.util.List;
 
 /**
@@ -39,9 +37,12 @@ final class StepWarmer {
     int count = 0;
     for (int i = 0; i < messages.size(); i++) {
       if (messages.get(i) instanceof Envelope.Step step) {
-        hashes[count++] = Key.of(Table.OBJECT.key(step.to())).hashCode();
+        hashes[count++] = ObjectRow.keyOf(step.to()).hashCode();
+      } else if (messages.get(i) instanceof Envelope.Event event) {
+        hashes[count++] = ObjectRow.keyOf(event.to()).hashCode();
       }
     }
-    read = sum + rows.warmObjects(hashes, count);
+    rows.warmObjects(hashes, count);
+    read = sum;
   }
 }

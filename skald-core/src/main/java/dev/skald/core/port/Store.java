@@ -116,9 +116,12 @@ public interface Store {
   }
 
   /**
-   * Says that these rows of {@link #APPENDED_TABLE} are about to be asked for, and likely absent.
+   * For each of these keys of one table, whether it surely has no row. It never waits for the disk,
+   * so it may deny that of any.
    */
-  default void expectAbsent(byte[][] keys) {}
+  default boolean[] rulesOut(byte[][] keys) {
+    return new boolean[keys.length];
+  }
 
   /**
    * Whether recent reads have had to wait for the disk, so that {@link #prefetch} is worthwhile.

@@ -194,12 +194,12 @@ final class ChangeIndex {
   }
 
   /** Reads the slots of the keys with these hash codes, so that the misses overlap. */
-  long warm(int[] keys) {
+  void warm(int[] keys) {
     long sum = 0;
     for (int hash : keys) {
       sum += slots[homeOf(hash)];
     }
-    return sum;
+    group[GROUP * 4] = (int) sum;
   }
 
   boolean hasRow(Key key) {

@@ -241,27 +241,37 @@ public final class CommittedState {
     return recent(key) == null;
   }
 
-  /** Takes keys that are {@link #onlyInStore}. */
-  void readAhead(List<Key> stored) {
-    store.getEach(
-        stored.stream().map(Key::bytes).toList(),
-        (index, value) -> ahead.keep(stored.get(index), value));
-  }
-
-  /** What it returns means nothing, as for {@link Rows#warmObjects}. */
-  long expectAbsent(List<Key> keys) {
+  /**
+   * Looks up keys of one table together, and says which surely have no row. It reads the store's
+   * rows of the others, unless they were appended.
+   */
+  boolean[] readAhead(List<Key> keys) {
     byte[][] bytes = new byte[keys.size()][];
     int[] hashes = new int[keys.size()];
     for (int i = 0; i < bytes.length; i++) {
       bytes[i] = keys.get(i).bytes();
       hashes[i] = keys.get(i).hashCode();
     }
-    store.expectAbsent(bytes);
-    long sum = active.warmAppended(hashes);
+    boolean appended = keys.getFirst().table() == Store.APPENDED_TABLE;
+    active.warm(appended, hashes);
     for (int i = 0; i < checkpointing.size(); i++) {
-      sum += checkpointing.get(i).warmAppended(hashes);
+      checkpointing.get(i).warm(appended, hashes);
     }
-    return sum;
+    boolean[] absent = store.rulesOut(bytes);
+    List<Key> stored = new ArrayList<>();
+    for (int i = 0; i < bytes.length; i++) {
+      if (recent(keys.get(i)) != null) {
+        absent[i] = false;
+      } else if (!absent[i] && !appended) {
+        stored.add(keys.get(i));
+      }
+    }
+    if (!stored.isEmpty()) {
+      store.getEach(
+          stored.stream().map(Key::bytes).toList(),
+          (index, value) -> ahead.keep(stored.get(index), value));
+    }
+    return absent;
   }
 
   /** Offers the keys of a range, within one table, that {@code hidden} does not claim. */

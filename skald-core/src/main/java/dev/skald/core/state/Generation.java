@@ -68,8 +68,9 @@ final class Generation {
     return change != null ? change : changes.find(key);
   }
 
-  long warmAppended(int[] hashes) {
-    return appended.index().warm(hashes);
+  /** Makes it quicker to {@link #find} the keys with these hash codes. */
+  void warm(boolean areAppended, int[] hashes) {
+    (areAppended ? appended : changes).index().warm(hashes);
   }
 
   /** It lacks the appended rows. */

@@ -3,6 +3,7 @@ package dev.skald.core.state;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,10 @@ final class RowCache {
 
   /** No cell before this place is kept, and an empty entry lies before it. */
   private long firstPlace;
+
+  /** The compiler would drop reads whose values went nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
 
   /** It takes memory as it fills, up to about {@code bytes}. */
   RowCache(long bytes) {
@@ -102,25 +107,46 @@ final class RowCache {
     return new Input(value);
   }
 
-  /** Reads these keys' entries and then their cells, so that the misses of each loop overlap. */
-  long warm(int[] hashes, int count) {
+  /** Whether each is probably here: it may take another key's cell for that key's. */
+  boolean[] containsEach(List<Key> keys) {
+    int[] hashes = new int[keys.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = keys.get(i).hashCode();
+    }
+    return warm(hashes, hashes.length);
+  }
+
+  /**
+   * Reads these keys' entries and then their cells, and says which have one. Each loop that misses
+   * the processor's cache is short and never waits for what it reads, so that its misses overlap.
+   */
+  boolean[] warm(int[] hashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       int bucket = bucketOf(hashes[i]);
       sum += entries[bucket] + entries[bucket + BUCKET - 1];
     }
+    boolean[] found = new boolean[count];
+    long[] places = new long[count];
+    int cells = 0;
     for (int i = 0; i < count; i++) {
       long hash = (long) hashes[i] << PLACE_BITS;
       int bucket = bucketOf(hashes[i]);
+      long entry = 0;
       for (int at = bucket; at < bucket + BUCKET; at++) {
-        if ((entries[at] & ~PLACE_MASK) == hash && isLive(entries[at])) {
-          long place = placeOf(entries[at]);
-          byte[] segment = segmentAt(place);
-          sum += segment[offsetOf(place)] + segment[offsetOf(place + BYTES_FOR_AN_ENTRY - 1)];
-        }
+        long other = (entries[at] ^ hash) >>> PLACE_BITS;
+        entry = Math.max(entry, entries[at] & PLACE_MASK & (other - 1) >> (Long.SIZE - 1));
       }
+      found[i] = isLive(entry);
+      places[cells] = placeOf(entry);
+      cells += found[i] ? 1 : 0;
     }
-    return sum;
+    for (int i = 0; i < cells; i++) {
+      byte[] segment = segmentAt(places[i]);
+      sum += segment[offsetOf(places[i])] + segment[offsetOf(places[i] + BYTES_FOR_AN_ENTRY)];
+    }
+    warmed = sum;
+    return found;
   }
 
   /** Takes a row's present value. It keeps none that is large. */

@@ -34,6 +34,9 @@ public final class Rows {
   /** As many rows as the store reads together. */
   public static final int READ_AHEAD = 32;
 
+  /** Says of a row that any batch may have left it. No batch has this number. */
+  public static final long UNPROVEN = 0;
+
   /** The first format whose messages and batches say when what they remove was deleted. */
   public static final int DATED_REMOVALS_FORMAT = 5;
 
@@ -83,10 +86,6 @@ public final class Rows {
   private long weight;
   private int heaviest;
   private long keptBytes;
-
-  /** The compiler would drop reads whose values went nowhere. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmed;
 
   private @Nullable Ownership ownership;
   private @Nullable Predicate<Key> foreign;
@@ -183,10 +182,20 @@ public final class Rows {
     return committed.streams();
   }
 
-  @SuppressWarnings("unchecked") // Each table holds one class of row.
   public <T extends Row> @Nullable T get(Key key, Function<Input, T> reader) {
-    Input stored = uncommittedAppended(key);
-    if (stored == null) {
+    return get(key, UNPROVEN, reader);
+  }
+
+  /** The same, given what {@link #readAhead} has said of the key, however long ago. */
+  @SuppressWarnings("unchecked") // Each table holds one class of row.
+  public <T extends Row> @Nullable T get(Key key, long absentBefore, Function<Input, T> reader) {
+    boolean onlyIfOpen = absentBefore == batch;
+    Input stored = key.table() == Store.APPENDED_TABLE ? openAppended.find(key) : null;
+    if (stored == null && onlyIfOpen) {
+      Slot slot = lastPuts[key.table()] == batch ? slots.find(key) : null;
+      return slot == null ? null : (T) slot.row;
+    }
+    if (stored == null && (stored = sealedAppended(key)) == null) {
       Slot slot = slots.find(key);
       if (slot != null) {
         return (T) slot.row;
@@ -208,12 +217,8 @@ public final class Rows {
     }
   }
 
-  private @Nullable Input uncommittedAppended(Key key) {
-    if (key.table() != Store.APPENDED_TABLE) {
-      return null;
-    }
-    Input value = openAppended.find(key);
-    return value != null ? value : sealedAppended.find(key);
+  private @Nullable Input sealedAppended(Key key) {
+    return key.table() == Store.APPENDED_TABLE ? sealedAppended.find(key) : null;
   }
 
   private static boolean isCacheable(Key key) {
@@ -236,42 +241,47 @@ public final class Rows {
     return slot != null && slot.batch > committedBatch;
   }
 
-  /** Makes it quicker to {@link #get} these rows of one table soon. */
-  public void readAhead(List<Key> keys) {
-    int[] hashes = new int[keys.size()];
-    Arrays.setAll(hashes, i -> keys.get(i).hashCode());
-    warmed = objects.warm(hashes, hashes.length);
-    List<Key> stored = new ArrayList<>();
-    for (Key key : keys) {
-      if (onlyInStore(key)) {
-        stored.add(key);
+  /**
+   * Looks up these rows of one table together, so that their reads overlap and {@link #get} is
+   * quick. For each that no earlier batch has left, it may give the open batch's number, and for
+   * the others it gives {@link #UNPROVEN}.
+   */
+  public long[] readAhead(List<Key> keys) {
+    long[] absentBefore = new long[keys.size()];
+    if (keys.isEmpty()) {
+      return absentBefore;
+    }
+    boolean[] cached =
+        isCacheable(keys.getFirst()) ? objects.containsEach(keys) : new boolean[keys.size()];
+    boolean anyUncommitted = lastPuts[keys.getFirst().table()] > committedBatch;
+    List<Key> rest = new ArrayList<>(keys.size());
+    int[] places = new int[keys.size()];
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      if (!cached[i] && !(anyUncommitted && isUncommitted(key)) && sealedAppended(key) == null) {
+        places[rest.size()] = i;
+        rest.add(key);
       }
     }
-    if (!stored.isEmpty()) {
-      committed.readAhead(stored);
+    if (!rest.isEmpty()) {
+      boolean[] absent = committed.readAhead(rest);
+      for (int i = 0; i < absent.length; i++) {
+        absentBefore[places[i]] = absent[i] ? batch : UNPROVEN;
+      }
     }
+    return absentBefore;
   }
 
-  /**
-   * Makes it quicker to learn that these appended rows don't exist, by overlapping the cache misses
-   * of their look-ups.
-   */
-  public void expectAbsent(List<Key> keys) {
-    warmed = committed.expectAbsent(keys);
-  }
-
-  /**
-   * Draws cached objects' rows into the processor's cache, given the hash codes of their keys. What
-   * it returns means nothing, but the reads are optimized away unless that is kept.
-   */
-  public long warmObjects(int[] hashes, int count) {
-    return objects.warm(hashes, count);
+  /** Draws cached objects' rows into the processor's cache, given the hash codes of their keys. */
+  public void warmObjects(int[] hashes, int count) {
+    objects.warm(hashes, count);
   }
 
   /** Whether reading the row means asking the store. */
   boolean onlyInStore(Key key) {
     return slots.find(key) == null
-        && uncommittedAppended(key) == null
+        && openAppended.find(key) == null
+        && sealedAppended(key) == null
         && !(isCacheable(key) && objects.contains(key))
         && committed.onlyInStore(key);
   }

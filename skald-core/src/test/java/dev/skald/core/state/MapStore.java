@@ -43,6 +43,15 @@ public final class MapStore extends PartialStore {
   }
 
   @Override
+  public boolean[] rulesOut(byte[][] keys) {
+    boolean[] absent = new boolean[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      absent[i] = get(keys[i]) == null;
+    }
+    return absent;
+  }
+
+  @Override
   public void scan(byte[] from, byte[] to, RowVisitor visitor) {
     for (Map.Entry<byte[], byte[]> row : rows.subMap(from, to).entrySet()) {
       rowsScanned++;

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.Test;
 
@@ -178,6 +179,52 @@ class RowsTest {
           model.forEach(
               (key, value) ->
                   assertThat(successor.require(key, Row.Raw::read).bytes()).isEqualTo(value));
+        });
+  }
+
+  @Test
+  void aRowThatWasAbsentWhenItWasReadAheadIsFoundOnceItIsWritten() {
+    Cases.check(
+        100,
+        any -> {
+          RowsTest leader = new RowsTest();
+          Random random = new Random(any.seed());
+          Table table = random.nextBoolean() ? Table.CLIENT_KEY : Table.OBJECT;
+          List<Key> keys =
+              IntStream.range(0, 300).mapToObj(i -> Key.of(table.key().i32(i))).toList();
+          Rows view = new Rows(leader.state, Format::oldestWritten, 4096);
+          TreeMap<Key, byte[]> model = new TreeMap<>();
+          long[] absentBefore = view.readAhead(keys);
+          assertThat(absentBefore).containsOnly(view.batch());
+          byte[] sealed = null;
+          for (int i = 0; i < 300; i++) {
+            Key key = keys.get(random.nextInt(keys.size()));
+            int choice = random.nextInt(12);
+            if (choice < 6) {
+              model.put(key, new Output(4).i32(i).toBytes());
+              if (table == Table.CLIENT_KEY && i > 50) {
+                view.append(key, new Row.Raw(model.get(key)));
+              } else {
+                view.put(key, new Row.Raw(model.get(key)));
+              }
+            } else if (choice < 8) {
+              absentBefore = view.readAhead(keys);
+            } else if (choice < 10 && sealed == null) {
+              sealed = view.seal(0);
+            } else if (choice < 10) {
+              leader.apply(sealed);
+              view.committed();
+              sealed = null;
+            } else if (choice == 10) {
+              leader.state.checkpoint(index -> {});
+            } else {
+              leader.store.finishCheckpoint();
+            }
+            for (int k = 0; k < keys.size(); k++) {
+              Row.Raw found = view.get(keys.get(k), absentBefore[k], Row.Raw::read);
+              assertThat(found == null ? null : found.bytes()).isEqualTo(model.get(keys.get(k)));
+            }
+          }
         });
   }
 

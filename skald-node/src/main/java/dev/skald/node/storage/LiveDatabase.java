@@ -196,6 +196,17 @@ final class LiveDatabase {
     return empty || (open != null && open.rulesOut(key));
   }
 
+  /** The same for several keys of one table. */
+  boolean[] rulesOut(byte[][] keys) {
+    Database open = database;
+    if (open != null && !empty) {
+      return open.rulesOut(keys);
+    }
+    boolean[] absent = new boolean[keys.length];
+    Arrays.fill(absent, empty);
+    return absent;
+  }
+
   byte @Nullable [] get(byte[] key) {
     Query<byte[]> query = open -> open.get(key);
     return read(query, query);

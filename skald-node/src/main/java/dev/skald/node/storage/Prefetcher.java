@@ -76,6 +76,16 @@ final class Prefetcher {
     return value;
   }
 
+  boolean[] rulesOut(byte[][] keys) {
+    boolean[] absent = live.rulesOut(keys);
+    for (boolean each : absent) {
+      if (each) {
+        count(0);
+      }
+    }
+    return absent;
+  }
+
   /** Reads rows together: in one call to RocksDB or, if they are cold, on many threads at once. */
   void getEach(List<byte[]> keys, Store.ValueVisitor visitor) {
     int[] places =

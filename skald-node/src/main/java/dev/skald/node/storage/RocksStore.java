@@ -44,10 +44,6 @@ final class RocksStore implements Store {
   /** Checkpoints that met damage. They end when the contents are replaced. */
   private final List<Runnable> parked = new ArrayList<>();
 
-  /** Java has no prefetch, and the compiler would drop a read whose value went nowhere. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmed;
-
   private volatile Position reported;
   private volatile @Nullable String trouble;
   private volatile boolean dropped;
@@ -99,9 +95,8 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public void expectAbsent(byte[][] keys) {
-    Database open = live.current();
-    warmed = open == null ? 0 : open.warmFilters(keys);
+  public boolean[] rulesOut(byte[][] keys) {
+    return reads.rulesOut(keys);
   }
 
   @Override

@@ -98,7 +98,7 @@ final class KeysBench {
     }
     for (int i = 0; i < KEYS_A_BATCH; i++, keys++) {
       if (OVERLAP && i % Rows.READ_AHEAD == 0) {
-        rows.expectAbsent(next.subList(i, Math.min(KEYS_A_BATCH, i + Rows.READ_AHEAD)));
+        rows.readAhead(next.subList(i, Math.min(KEYS_A_BATCH, i + Rows.READ_AHEAD)));
       }
       Key key = next.get(i);
       if (rows.get(key, Row.Raw::read) != null) {

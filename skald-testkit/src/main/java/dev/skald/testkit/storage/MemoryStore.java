@@ -96,6 +96,16 @@ final class MemoryStore implements Store {
     return value == null ? null : value.clone();
   }
 
+  /** As a real store's filters do, it lets some absent keys pass. */
+  @Override
+  public boolean[] rulesOut(byte[][] keys) {
+    boolean[] absent = new boolean[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      absent[i] = !home.contents().rows.containsKey(keys[i]) && Arrays.hashCode(keys[i]) % 8 != 0;
+    }
+    return absent;
+  }
+
   @Override
   public boolean cold() {
     return home.missMicros() > 0;

@@ -253,17 +253,27 @@ public final class Database implements AutoCloseable {
     return absent;
   }
 
-  /** Reads what {@link #rulesOut} will for these keys of windows, so that the misses overlap. */
-  public long warmFilters(byte[][] keys) {
+  /** The same for several keys of one table, whose cache misses overlap. */
+  public boolean[] rulesOut(byte[][] keys) {
+    boolean[] absent = new boolean[keys.length];
+    byte table = keys.length == 0 ? OWN_TABLE : keys[0][0];
+    if (table == OWN_TABLE || table == Store.JOURNAL_TABLE || !ExpiryWindow.filters(table)) {
+      return absent;
+    }
     long[] hashes = new long[keys.length];
     for (int i = 0; i < keys.length; i++) {
       hashes[i] = KeyFilter.hash(keys[i]);
     }
-    long sum = 0;
-    for (ExpiryWindow window : windows) {
-      sum += window.filter().warm(hashes);
+    Arrays.fill(absent, true);
+    if (!expires(table)) {
+      filters.lasting.keepRuledOut(hashes, absent);
+      return absent;
     }
-    return sum;
+    filters.undated.keepRuledOut(hashes, absent); // First, as in get.
+    for (ExpiryWindow window : windows) {
+      window.filter().keepRuledOut(hashes, absent);
+    }
+    return absent;
   }
 
   public byte @Nullable [] get(byte[] key) throws RocksDBException {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * which a key's bits lie in two neighbouring words. When there is no memory for that it switches
  * itself off, and RocksDB's own filters do the job.
  *
- * <p>Any thread may call {@link #rulesOut}. All else is for the store's thread.
+ * <p>Any thread may call {@link #rulesOut} and {@link #keepRuledOut}. All else is for the store's
+ * thread.
  */
 final class KeyFilter {
   /** With this many keys in each word, about one absent key in 400 passes a stage. */
@@ -49,6 +50,10 @@ final class KeyFilter {
   private long keysInLastStage;
   private long keysWhenLearned;
 
+  /** The compiler would drop reads whose values went nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
+
   /** {@code makeRoom} is asked to free some memory when there is too little. */
   KeyFilter(FilterMemory memory, Runnable makeRoom) {
     this.memory = memory;
@@ -70,16 +75,26 @@ final class KeyFilter {
     return complete == asked;
   }
 
-  /** Any thread may call it. What it returns means nothing. */
-  long warm(long[] hashes) {
-    long sum = 0;
-    for (LongBuffer[] stage : requireNonNullElse(complete, NO_STAGES)) {
+  /** As {@link #rulesOut} for several keys. It clears {@code absent} for each that it may hold. */
+  @SuppressWarnings("ReferenceEquality")
+  void keepRuledOut(long[] hashes, boolean[] absent) {
+    LongBuffer[][] asked = complete;
+    for (LongBuffer[] stage : requireNonNullElse(asked, NO_STAGES)) {
+      // This loop is short and never waits, so the misses of all the keys overlap.
+      long touched = 0;
       for (long hash : hashes) {
         long word = word(stage, hash);
-        sum += stage[(int) (word / PAGE_WORDS)].get((int) (word % PAGE_WORDS));
+        touched += stage[(int) (word / PAGE_WORDS)].get((int) (word % PAGE_WORDS));
+      }
+      warmed = touched;
+      for (int i = 0; i < hashes.length; i++) {
+        absent[i] &= !mayHold(stage, hashes[i]);
       }
     }
-    return sum;
+    VarHandle.acquireFence();
+    if (asked == null || complete != asked) {
+      Arrays.fill(absent, false);
+    }
   }
 
   /** Must come before the row can be read. */
@@ -226,12 +241,16 @@ final class KeyFilter {
 
   private static boolean mayHold(LongBuffer[][] stages, long hash) {
     for (LongBuffer[] stage : stages) {
-      long word = word(stage, hash);
-      if (missingBits(stage[(int) (word / PAGE_WORDS)], (int) (word % PAGE_WORDS), hash) == 0) {
+      if (mayHold(stage, hash)) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean mayHold(LongBuffer[] stage, long hash) {
+    long word = word(stage, hash);
+    return missingBits(stage[(int) (word / PAGE_WORDS)], (int) (word % PAGE_WORDS), hash) == 0;
   }
 
   /** Grows if the last stage is full. Says whether it is still switched on. */
