@@ -145,6 +145,22 @@ class KeyBlocksTest {
   }
 
   @Test
+  void keysAreFoundInTheirLatestRunsAsTheFilterGrows() {
+    for (int round = 0; round < 12; round++) {
+      append(30_000 * round, 30_000 * (round + 1));
+      save(new Rows().append(key(2, -1), valueOf(round)));
+      tidy();
+      assertHasOnly(30_000 * (round + 1), 97);
+      assertThat(store.get(key(2, -1))).isEqualTo(valueOf(round));
+      byte[][] keys =
+          IntStream.range(-100, 100).mapToObj(i -> key(2, 293 * i)).toArray(byte[][]::new);
+      boolean[] absent = store.rulesOut(keys);
+      assertThat(Arrays.copyOfRange(absent, 0, 100)).contains(true);
+      assertThat(Arrays.copyOfRange(absent, 100, 200)).containsOnly(false);
+    }
+  }
+
+  @Test
   void damageToABlockNeverPassesForAnAbsentKey() throws IOException {
     append(0, 5000);
     Path largest =

@@ -417,6 +417,7 @@ public final class Database implements AutoCloseable {
     for (ExpiryWindow window : windows) {
       if (family.equals(window.blocks().family())) {
         window.blocks().listRuns();
+        window.filter().noteEnd(window.blocks().nextBlock());
       }
     }
   }

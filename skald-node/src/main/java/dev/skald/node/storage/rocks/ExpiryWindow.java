@@ -14,9 +14,10 @@ import org.rocksdb.RocksDBException;
  * writes no row, however many there are.
  */
 public record ExpiryWindow(Span span, Family family, KeyBlocks blocks, KeyFilter filter) {
-  /** It does not ask the filter. */
+  /** It is for a key that the filter has not ruled out. */
   byte @Nullable [] get(byte[] key, long hash) throws RocksDBException {
-    byte[] appended = key[0] == Store.APPENDED_TABLE ? blocks.find(key, hash) : null;
+    byte[] appended =
+        key[0] == Store.APPENDED_TABLE ? blocks.find(key, hash, filter.endOf(hash)) : null;
     return appended != null ? appended : family.get(key);
   }
 

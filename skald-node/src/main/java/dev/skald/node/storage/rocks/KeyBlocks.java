@@ -96,11 +96,14 @@ final class KeyBlocks {
     return runs.isEmpty() ? 0 : runs.getLast().lastBlock() + 1;
   }
 
-  /** The value that was last appended under that key. A hash only finds candidates. */
-  byte @Nullable [] find(byte[] key, long hash) throws RocksDBException {
+  /**
+   * The value that was last appended under that key, which is in no block from {@code end} on. A
+   * hash only finds candidates.
+   */
+  byte @Nullable [] find(byte[] key, long hash, int end) throws RocksDBException {
     for (IndexRun run : runs.reversed()) {
       int number = IndexRun.pageOf(hash, run.pages());
-      if (!IndexRun.passes(require(run.filterKey(number)), hash)) {
+      if (run.firstBlock() >= end || !IndexRun.passes(require(run.filterKey(number)), hash)) {
         continue;
       }
       byte[] page = require(run.pageKey(number));

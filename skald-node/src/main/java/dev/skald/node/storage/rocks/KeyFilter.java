@@ -30,13 +30,19 @@ final class KeyFilter {
   /** With this many times as many, one in four passes, and the memory is better used elsewhere. */
   private static final int MOST_OVERFILL = 4;
 
+  private static final int ADDED_AT_ONCE = 64;
   private static final LongBuffer[][] NO_STAGES = {};
+
+  /** For each of these stages, a block of {@link KeyBlocks} before which all its keys lie. */
+  private record Ends(LongBuffer[][] stages, int[] blocks) {}
 
   private final FilterMemory memory;
   private final Runnable makeRoom;
 
   /** The stages, once they hold every key. */
   private volatile LongBuffer @Nullable [][] complete;
+
+  private volatile Ends ends = new Ends(NO_STAGES, new int[0]);
 
   private LongBuffer[][] stages = NO_STAGES;
 
@@ -80,13 +86,7 @@ final class KeyFilter {
   void keepRuledOut(long[] hashes, boolean[] absent) {
     LongBuffer[][] asked = complete;
     for (LongBuffer[] stage : requireNonNullElse(asked, NO_STAGES)) {
-      // This loop is short and never waits, so the misses of all the keys overlap.
-      long touched = 0;
-      for (long hash : hashes) {
-        long word = word(stage, hash);
-        touched += stage[(int) (word / PAGE_WORDS)].get((int) (word % PAGE_WORDS));
-      }
-      warmed = touched;
+      touch(stage, hashes, hashes.length);
       for (int i = 0; i < hashes.length; i++) {
         absent[i] &= !mayHold(stage, hashes[i]);
       }
@@ -95,6 +95,33 @@ final class KeyFilter {
     if (asked == null || complete != asked) {
       Arrays.fill(absent, false);
     }
+  }
+
+  /**
+   * A block before which the key lies, if it is stored at all. Most absent keys that pass do so in
+   * a full stage, and so need not be sought among the many recent runs. Any thread may call it.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  int endOf(long hash) {
+    Ends known = ends;
+    int end = 0;
+    for (int i = 0; i < known.stages.length; i++) {
+      end = mayHold(known.stages[i], hash) ? Math.max(end, known.blocks[i]) : end;
+    }
+    VarHandle.acquireFence();
+    return complete == known.stages ? end : Integer.MAX_VALUE;
+  }
+
+  /** Every key that it has been given lies before that block, or else will be given again. */
+  @SuppressWarnings("ReferenceEquality")
+  void noteEnd(int block) {
+    Ends before = ends;
+    int[] blocks = new int[stages.length];
+    for (int i = 0; i < blocks.length; i++) {
+      boolean wasFull = i < before.stages.length - 1 && before.stages[i] == stages[i];
+      blocks[i] = i == blocks.length - 1 ? Integer.MAX_VALUE : wasFull ? before.blocks[i] : block;
+    }
+    ends = new Ends(stages, blocks);
   }
 
   /** Must come before the row can be read. */
@@ -116,9 +143,29 @@ final class KeyFilter {
 
   /** Adds the hashes that fill the first {@code length} of these bytes. */
   void addAll(byte[] hashes, int length) {
-    for (int at = 0; at < length; at += Long.BYTES) {
-      add(Bytes.getLong(hashes, at));
+    long[] group = new long[ADDED_AT_ONCE];
+    for (int at = 0; at < length; ) {
+      int count = 0;
+      for (; count < group.length && at < length; at += Long.BYTES) {
+        group[count++] = Bytes.getLong(hashes, at);
+      }
+      if (holdsMemory()) {
+        touch(stages[stages.length - 1], group, count);
+      }
+      for (int i = 0; i < count; i++) {
+        add(group[i]);
+      }
     }
+  }
+
+  /** This loop is short and never waits, so the cache misses of all the keys overlap. */
+  private void touch(LongBuffer[] stage, long[] hashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long word = word(stage, hashes[i]);
+      sum += stage[(int) (word / PAGE_WORDS)].get((int) (word % PAGE_WORDS));
+    }
+    warmed = sum;
   }
 
   /** How many keys it holds, roughly. */

@@ -31,6 +31,22 @@ class KeyFilterTest {
     assertThat(ruledOut(filters.window(11), -1000, 0)).isGreaterThan(500);
   }
 
+  @Test
+  void anAbsentKeyThatPassesIsSeldomSoughtInTheLatestBlocks() {
+    KeyFilter filter = emptyFilter(new KeyFilters(new FilterMemory(64 << 20)), 0);
+    for (int block = 0; block < 100; block++) {
+      fill(filter, block * 10_000, (block + 1) * 10_000);
+      filter.noteEnd(block + 1);
+    }
+
+    assertThat(LongStream.range(0, 1_000_000).filter(i -> filter.endOf(Bytes.mix(i)) <= i / 10_000))
+        .isEmpty();
+    long[] passed =
+        LongStream.range(-100_000, 0).map(Bytes::mix).filter(h -> !filter.rulesOut(h)).toArray();
+    assertThat(LongStream.of(passed).filter(hash -> filter.endOf(hash) >= 100).count())
+        .isLessThan(passed.length / 2);
+  }
+
   private static KeyFilter emptyFilter(KeyFilters filters, long window) {
     filters.window(window).learnedUpTo(null);
     return filters.window(window);
