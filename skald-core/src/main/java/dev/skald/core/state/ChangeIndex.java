@@ -72,7 +72,10 @@ final class ChangeIndex {
   /** By table. Each is made when its table is first scanned. */
   private final @Nullable SortedKeys[] sorted = new SortedKeys[256];
 
-  /** Each slot, at an even place, and then its key's hash. So a look-up misses the cache once. */
+  /**
+   * Each slot, at an even place, and then its key's tag: the four bytes after its table, over its
+   * hash. So a look-up misses the cache once, and most rows are sorted without being read.
+   */
   private long[] slots;
 
   private int used;
@@ -127,7 +130,7 @@ final class ChangeIndex {
       for (int i = 0; i < count; i++) {
         int offset = group[i * 4];
         int keyAt = group[i * 4 + 1];
-        int hash = group[i * 4 + 3];
+        long tag = tagOf(group[i * 4 + 3], slab, keyAt, group[i * 4 + 2]);
         long slot = slabBits | (slab[keyAt] & 0xFFL) << TABLE_SHIFT | offset;
         tablesChanged[slab[keyAt] & 0xFF] = true;
         if (slab[offset] == BatchFormat.DELETE) {
@@ -135,7 +138,7 @@ final class ChangeIndex {
         } else {
           tablesPut[slab[keyAt] & 0xFF] = true;
         }
-        index(probe(hash, slab, keyAt, group[i * 4 + 2]), hash, slot, slab[offset]);
+        index(probe(tag, slab, keyAt, group[i * 4 + 2]), tag, slot, slab[offset]);
       }
     }
   }
@@ -159,7 +162,7 @@ final class ChangeIndex {
     // A change to a key that is here already will compare the two.
     for (int i = 0; i < count; i++) {
       int home = homeOf(group[i * 4 + 3]);
-      if (slots[home + 1] == group[i * 4 + 3] && slots[home] != 0) {
+      if ((int) slots[home + 1] == group[i * 4 + 3] && slots[home] != 0) {
         touched += slabOf(slots[home])[(int) slots[home] & OFFSET];
       }
     }
@@ -167,14 +170,18 @@ final class ChangeIndex {
     return count;
   }
 
-  private void index(int at, int hash, long slot, int operation) {
+  private static long tagOf(int hash, byte[] key, int from, int length) {
+    return ChangeSorter.digits(key, from, length, 0) << Integer.SIZE | Integer.toUnsignedLong(hash);
+  }
+
+  private void index(int at, long tag, long slot, int operation) {
     SortedKeys inOrder = sorted[tableOf(slot)];
     if (inOrder != null && isRow(slot) && !isRow(slots[at])) {
       inOrder.add(slot & PLACE);
     }
     if (slots[at] == 0) {
       slots[at] = operation == BatchFormat.INSERT ? slot | INSERTED : slot;
-      slots[at + 1] = hash;
+      slots[at + 1] = tag;
       if (++used > slots.length / 4) {
         grow();
       }
@@ -189,7 +196,7 @@ final class ChangeIndex {
     if (!tablesChanged[key.table()]) {
       return null;
     }
-    long slot = slots[probe(key.hashCode(), key.bytes(), 0, key.bytes().length)];
+    long slot = slotOf(key);
     return slot == 0 ? null : change(slot);
   }
 
@@ -203,7 +210,12 @@ final class ChangeIndex {
   }
 
   boolean hasRow(Key key) {
-    return isRow(slots[probe(key.hashCode(), key.bytes(), 0, key.bytes().length)]);
+    return isRow(slotOf(key));
+  }
+
+  private long slotOf(Key key) {
+    byte[] bytes = key.bytes();
+    return slots[probe(tagOf(key.hashCode(), bytes, 0, bytes.length), bytes, 0, bytes.length)];
   }
 
   /** Offers the keys in range that have rows, and that {@code hidden} does not claim. */
@@ -239,13 +251,15 @@ final class ChangeIndex {
   /** Safe on any thread, once nothing more is added. */
   void forEachInKeyOrder(Store.ChangeVisitor visitor) {
     long[] places = new long[used];
+    long[] firstDigits = new long[used];
     int count = 0;
-    for (int at = 0; at < slots.length; at += 2) {
-      if (slots[at] != 0) {
-        places[count++] = slots[at] & PLACE;
-      }
+    for (int at = 0; count < used; at += 2) {
+      places[count] = slots[at] & PLACE;
+      firstDigits[count] =
+          (long) tableOf(slots[at]) << Integer.SIZE | slots[at + 1] >>> Integer.SIZE;
+      count += Long.bitCount(slots[at] & USED); // A branch would often be guessed wrong.
     }
-    ChangeSorter.sort(places, this::change, visitor::breathe);
+    ChangeSorter.sort(places, firstDigits, this::change, visitor::breathe);
     for (int i = 0; i < places.length; i++) {
       if (i % GROUP == 0) {
         touch(places, i, Math.min(i + GROUP, places.length));
@@ -271,8 +285,8 @@ final class ChangeIndex {
     return Change.at(slabOf(slot), (int) slot & OFFSET);
   }
 
-  private int homeOf(long hash) {
-    return (int) (2 * hash) & (slots.length - 1);
+  private int homeOf(long tag) {
+    return (int) (2 * tag) & (slots.length - 1);
   }
 
   private int after(int at) {
@@ -280,10 +294,10 @@ final class ChangeIndex {
   }
 
   /** The key's slot, or the free one where it belongs. */
-  private int probe(int hash, byte[] key, int from, int length) {
-    int at = homeOf(hash);
+  private int probe(long tag, byte[] key, int from, int length) {
+    int at = homeOf(tag);
     while (slots[at] != 0
-        && (slots[at + 1] != hash || change(slots[at]).compareKey(key, from, length) != 0)) {
+        && (slots[at + 1] != tag || change(slots[at]).compareKey(key, from, length) != 0)) {
       at = after(at);
     }
     return at;

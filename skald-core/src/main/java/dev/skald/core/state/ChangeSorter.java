@@ -1,5 +1,6 @@
 package dev.skald.core.state;
 
+import dev.skald.model.wire.Bytes;
 import java.util.Arrays;
 import java.util.function.LongFunction;
 
@@ -24,20 +25,37 @@ final class ChangeSorter {
   private final RadixSort radix;
   private final Runnable breathe;
 
-  private ChangeSorter(long[] places, LongFunction<ChangeIndex.Change> changes, Runnable breathe) {
+  /** The depth from which it must read the keys. */
+  private final int firstRead;
+
+  private ChangeSorter(
+      long[] places,
+      long[] order,
+      int firstRead,
+      LongFunction<ChangeIndex.Change> changes,
+      Runnable breathe) {
     this.breathe = breathe;
     radix = new RadixSort(places.length, breathe);
     this.places = places;
+    this.order = order;
+    this.firstRead = firstRead;
     this.changes = changes;
-    order = new long[places.length];
   }
 
   /** {@code changes} gives the change that lies at a place. It breathes every so often. */
   static void sort(long[] places, LongFunction<ChangeIndex.Change> changes, Runnable breathe) {
-    ChangeSorter sorter = new ChangeSorter(places, changes, breathe);
-    // Keys are read in the order in which they lie, since the slabs are far larger than the cache.
-    sorter.radix.sort(places, 0, places.length, 0);
-    sorter.sort(0, places.length, 0);
+    new ChangeSorter(places, new long[places.length], 0, changes, breathe)
+        .sort(0, places.length, 0);
+  }
+
+  /** The same, given each one's {@link #digits} at depth 0, which it overwrites. */
+  static void sort(
+      long[] places,
+      long[] firstDigits,
+      LongFunction<ChangeIndex.Change> changes,
+      Runnable breathe) {
+    new ChangeSorter(places, firstDigits, BYTES_A_PASS, changes, breathe)
+        .sortByDigits(0, places.length, 0);
   }
 
   /** Sorts a stretch whose keys agree in their first {@code depth} bytes. */
@@ -49,13 +67,26 @@ final class ChangeSorter {
       sortByWholeKeys(from, to);
       return;
     }
-    long[] unsorted = Arrays.copyOfRange(places, from, to);
-    for (int i = 0; i < unsorted.length; i++) {
-      if ((from + i) % CHANGES_A_BREATH == 0) {
+    if (depth == firstRead) {
+      // Keys are read in the order in which they lie, since the slabs are far larger than the
+      // cache.
+      radix.sort(places, from, to, 0);
+    }
+    for (int i = from; i < to; i++) {
+      if (i % CHANGES_A_BREATH == 0) {
         breathe.run();
       }
-      long digits = digits(changes.apply(unsorted[i]), depth);
-      order[from + i] = digits << INDEX_BITS | i;
+      ChangeIndex.Change change = changes.apply(places[i]);
+      order[i] = digits(change.slab(), change.keyAt(), change.keyLength(), depth);
+    }
+    sortByDigits(from, to, depth);
+  }
+
+  /** Sorts a stretch whose digits at that depth are in {@link #order}. */
+  private void sortByDigits(int from, int to, int depth) {
+    long[] unsorted = Arrays.copyOfRange(places, from, to);
+    for (int i = 0; i < unsorted.length; i++) {
+      order[from + i] = order[from + i] << INDEX_BITS | i;
     }
     radix.sort(order, from, to, INDEX_BITS);
     for (int i = from; i < to; i++) {
@@ -64,6 +95,9 @@ final class ChangeSorter {
     int tieStart = from;
     for (int i = from + 1; i <= to; i++) {
       if (i == to || order[i] >>> INDEX_BITS != order[tieStart] >>> INDEX_BITS) {
+        if (tieStart / CHANGES_A_BREATH != i / CHANGES_A_BREATH) {
+          breathe.run();
+        }
         if (i - tieStart > 1) {
           sort(tieStart, i, depth + BYTES_A_PASS);
         }
@@ -98,11 +132,15 @@ final class ChangeSorter {
   }
 
   /** Bytes beyond the key's end count as zeros, which leaves such ties to a later pass. */
-  private static long digits(ChangeIndex.Change change, int depth) {
+  static long digits(byte[] bytes, int keyAt, int keyLength, int depth) {
+    int at = keyAt + depth;
+    if (depth + BYTES_A_PASS <= keyLength) {
+      return (bytes[at] & 0xFFL) << Integer.SIZE
+          | Integer.toUnsignedLong(Bytes.getInt(bytes, at + 1));
+    }
     long digits = 0;
-    for (int i = depth; i < depth + BYTES_A_PASS; i++) {
-      digits =
-          digits << 8 | (i < change.keyLength() ? change.slab()[change.keyAt() + i] & 0xFF : 0);
+    for (int i = 0; i < BYTES_A_PASS; i++) {
+      digits = digits << 8 | (depth + i < keyLength ? bytes[at + i] & 0xFF : 0);
     }
     return digits;
   }
