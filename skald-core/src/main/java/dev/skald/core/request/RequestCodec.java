@@ -219,12 +219,12 @@ public final class RequestCodec {
   private static Request.Invoke readCall(Input in, boolean refuseInvalid) {
     return new Request.Invoke(
         Address.read(in),
-        in.string(),
+        in.name(),
         in.bytes(),
         in.string(),
         in.string(),
         in.string(),
-        in.string(),
+        in.name(),
         refuseInvalid);
   }
 

@@ -295,7 +295,7 @@ public final class Gateway {
     loop.send(
         group.target,
         RequestFrames.requestFrame(
-            group.range, index, id, group.mayHaveRun, group.requestsAt(now), group.bytes));
+            group.range, index, id, group.mayHaveRun, group.requestsAt(now), group.encodedBytes()));
   }
 
   /** Sends a group again, in several if its shard is now known to have split. */

@@ -18,6 +18,9 @@ final class RequestGroup {
   /** What a request holds on to besides its body, roughly. */
   private static final int REQUEST_OVERHEAD = 256;
 
+  /** What most requests take in a frame, besides their bodies. */
+  private static final int ENCODED_OVERHEAD = 80;
+
   final ShardSpec range;
   final List<Request> requests;
   final Consumer<List<Response>> done;
@@ -77,35 +80,53 @@ final class RequestGroup {
       HeldAnswers held,
       long submittedAt,
       Consumer<List<Response>> done) {
-    Map<Integer, List<Integer>> positionsByShard = new LinkedHashMap<>();
+    Map<Integer, Part> parts = new LinkedHashMap<>();
     for (int i = 0; i < requests.size(); i++) {
       if (responses[i] == null) {
         int shard = topology.ordinalOf(requests.get(i).hash());
-        positionsByShard.computeIfAbsent(shard, any -> new ArrayList<>()).add(i);
+        parts.computeIfAbsent(shard, any -> new Part()).add(i, requests.get(i));
       }
     }
-    int[] unanswered = {positionsByShard.size()};
+    int[] unanswered = {parts.size()};
     long[] heldBytes = {0};
-    List<RequestGroup> groups = new ArrayList<>(positionsByShard.size());
-    positionsByShard.forEach(
-        (shard, positions) -> {
-          List<Request> part = new ArrayList<>(positions.size());
-          positions.forEach(position -> part.add(requests.get(position)));
+    List<RequestGroup> groups = new ArrayList<>(parts.size());
+    parts.forEach(
+        (shard, part) -> {
           Consumer<List<Response>> gather =
               answers -> {
-                List<Response> kept = held.hold(part, answers, positions.getFirst() == 0);
+                List<Response> kept = held.hold(part.requests, answers, part.positions[0] == 0);
                 heldBytes[0] += HeldAnswers.sizeOf(kept);
                 for (int i = 0; i < kept.size(); i++) {
-                  responses[positions.get(i)] = kept.get(i);
+                  responses[part.positions[i]] = kept.get(i);
                 }
                 if (--unanswered[0] == 0) {
                   held.release(heldBytes[0]);
                   done.accept(Arrays.asList(responses));
                 }
               };
-          groups.add(new RequestGroup(topology.shards().get(shard), part, submittedAt, gather));
+          groups.add(
+              new RequestGroup(topology.shards().get(shard), part.requests, submittedAt, gather));
         });
     return groups;
+  }
+
+  /** One shard's requests, and where each stands among its client's. */
+  private static final class Part {
+    final List<Request> requests = new ArrayList<>();
+    int[] positions = new int[8];
+
+    void add(int position, Request request) {
+      if (requests.size() == positions.length) {
+        positions = Arrays.copyOf(positions, 2 * positions.length);
+      }
+      positions[requests.size()] = position;
+      requests.add(request);
+    }
+  }
+
+  /** Roughly the size of its frame. */
+  int encodedBytes() {
+    return bytes - (REQUEST_OVERHEAD - ENCODED_OVERHEAD) * (requests.size() - 1);
   }
 
   /** The same group, before it is sent, which leaves its place once it has been answered. */

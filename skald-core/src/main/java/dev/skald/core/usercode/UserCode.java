@@ -146,7 +146,7 @@ public final class UserCode {
     for (byte[] argument : arguments) {
       out.i64(FatalWork.checksum(argument));
     }
-    return out.toBytes();
+    return out.finish();
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.model.wire.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -190,7 +191,7 @@ public final class JsonCursor {
 
   /** Passes the characters of ASCII that stand for themselves in a string. */
   private void skipAscii() {
-    int next = at;
+    int next = Bytes.skipPlainWords(bytes, at);
     while (next < bytes.length && bytes[next] >= ' ' && bytes[next] != '"' && bytes[next] != '\\') {
       next++;
     }
@@ -291,10 +292,8 @@ public final class JsonCursor {
     if (text.length > bytes.length - at) {
       return false;
     }
-    for (int i = 0; i < text.length; i++) {
-      if (bytes[at + i] != text[i]) {
-        return false;
-      }
+    if (!Arrays.equals(text, 0, text.length, bytes, at, at + text.length)) {
+      return false;
     }
     at += text.length;
     return true;
