@@ -52,12 +52,6 @@ public final class RequestBody {
   private int shape;
   private long valueHash;
 
-  /** It is 0 until it is needed. */
-  private long textHash;
-
-  /** What {@link #readAhead} has made, until it is taken. */
-  private UserCode.@Nullable Parsed<Object> ahead;
-
   private RequestBody(
       TurnContext context, Address owner, String handler, byte[] json, byte @Nullable [] stored) {
     this.context = context;
@@ -80,22 +74,6 @@ public final class RequestBody {
 
   /** Parses a client's body, and hashes its value before a handler can change that. */
   public UserCode.Parsed<Object> read(Codec<Object> codec) throws Failure {
-    UserCode.Parsed<Object> early = ahead;
-    ahead = null;
-    return early != null ? early : parse(codec);
-  }
-
-  /** Does the work of the next {@link #read}, which must be with that codec, unless that fails. */
-  public void readAhead(Codec<Object> codec) {
-    try {
-      ahead = parse(codec);
-      textHash = textHash();
-    } catch (Failure failure) {
-      // Its turn finds out again, unless it is answered before its body matters.
-    }
-  }
-
-  private UserCode.Parsed<Object> parse(Codec<Object> codec) throws Failure {
     version = codec.version();
     shape = codec.hashShape();
     return run(
@@ -313,6 +291,6 @@ public final class RequestBody {
   }
 
   private long textHash() {
-    return textHash != 0 ? textHash : ValueHash.ofBytes(json, json.length);
+    return ValueHash.ofBytes(json, json.length);
   }
 }

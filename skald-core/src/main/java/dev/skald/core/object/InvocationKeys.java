@@ -1,12 +1,8 @@
 package dev.skald.core.object;
 
-import dev.skald.core.context.TurnContext;
-import dev.skald.core.digest.RequestBody;
 import dev.skald.core.request.Request;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Rows;
-import dev.skald.model.catalog.Handler;
-import dev.skald.model.catalog.ObjectModel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +21,6 @@ final class InvocationKeys {
 
     long answerAbsentBefore = Rows.UNPROVEN;
 
-    @Nullable RequestBody body;
-
     private Of(Request.Invoke call) {
       this.call = call;
       object = ObjectRow.keyOf(call.address());
@@ -39,14 +33,11 @@ final class InvocationKeys {
     }
   }
 
-  private static final int LARGEST_READ_AHEAD = 1024;
-  private final TurnContext context;
   private final Rows rows;
   private final ArrayDeque<Of> expected = new ArrayDeque<>();
 
-  InvocationKeys(TurnContext context) {
-    this.context = context;
-    rows = context.rows;
+  InvocationKeys(Rows rows) {
+    this.rows = rows;
   }
 
   /** These requests are about to be run. */
@@ -72,24 +63,6 @@ final class InvocationKeys {
       for (Of keys : expected) {
         keys.objectAbsentBefore = ofObjects[object++];
         keys.answerAbsentBefore = keys.answer == null ? Rows.UNPROVEN : ofAnswers[answer++];
-      }
-      readBodies();
-    }
-  }
-
-  private void readBodies() {
-    for (Of keys : expected) {
-      Request.Invoke call = keys.call;
-      if (keys.answerAbsentBefore == Rows.UNPROVEN
-          || call.offer() != null
-          || call.body().length > LARGEST_READ_AHEAD) {
-        continue;
-      }
-      ObjectModel model = context.catalog.object(call.address().type());
-      Handler handler = model == null ? null : model.handler(call.handler());
-      if (handler != null && handler.exposed() && context.slice.hasTime()) {
-        keys.body = RequestBody.fromClient(context, call.address(), call.handler(), call.body());
-        keys.body.readAhead(handler.codec());
       }
     }
   }

@@ -113,7 +113,7 @@ final class Invocations {
     this.journal = journal;
     this.context = context;
     this.turns = turns;
-    invocationKeys = new InvocationKeys(context);
+    invocationKeys = new InvocationKeys(context.rows);
     records = new KeyedRecords(context);
   }
 
@@ -135,10 +135,7 @@ final class Invocations {
       // Another copy may have found no key here, and be on its way with an offer.
       throw new Failure(ResultCode.BUSY, "the cluster has just been upgraded");
     }
-    RequestBody body =
-        keys.body != null
-            ? keys.body
-            : RequestBody.fromClient(context, address, request.handler(), request.body());
+    RequestBody body = RequestBody.fromClient(context, address, request.handler(), request.body());
     if (record != null && record.handler().equals(request.handler())) {
       KeyedRecords.Earlier first = records.repeatedBy(address, record);
       if (first != null) {

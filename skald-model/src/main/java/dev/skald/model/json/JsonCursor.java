@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skald.model.wire.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -191,7 +190,7 @@ public final class JsonCursor {
 
   /** Passes the characters of ASCII that stand for themselves in a string. */
   private void skipAscii() {
-    int next = Bytes.skipPlainWords(bytes, at);
+    int next = at;
     while (next < bytes.length && bytes[next] >= ' ' && bytes[next] != '"' && bytes[next] != '\\') {
       next++;
     }
@@ -292,8 +291,10 @@ public final class JsonCursor {
     if (text.length > bytes.length - at) {
       return false;
     }
-    if (!Arrays.equals(text, 0, text.length, bytes, at, at + text.length)) {
-      return false;
+    for (int i = 0; i < text.length; i++) {
+      if (bytes[at + i] != text[i]) {
+        return false;
+      }
     }
     at += text.length;
     return true;

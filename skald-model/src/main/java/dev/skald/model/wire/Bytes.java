@@ -50,26 +50,6 @@ public final class Bytes {
     return at;
   }
 
-  /**
-   * Passes over ASCII that stands for itself in a string of JSON, eight bytes at a time. It leaves
-   * the array's last few bytes to its caller.
-   */
-  public static int skipPlainWords(byte[] bytes, int from) {
-    int at = from;
-    for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
-      long word = getLong(bytes, at);
-      long found =
-          word & 0x80 * ONES
-              | zeroBytes(word & 0xE0 * ONES)
-              | zeroBytes(word ^ '"' * ONES)
-              | zeroBytes(word ^ '\\' * ONES);
-      if (found != 0) {
-        return at + Long.numberOfLeadingZeros(found) / Byte.SIZE;
-      }
-    }
-    return at;
-  }
-
   /** Sets only the top bit of each byte that is 0. */
   private static long zeroBytes(long word) {
     long low = 0x7F * ONES;

@@ -68,15 +68,10 @@ public final class Input {
 
   public long varlong() {
     long value = 0;
-    for (int shift = 0, place = at; shift < 64; shift += 7) {
-      if (place >= end) {
-        at = place;
-        require(1);
-      }
-      byte next = bytes[place++];
-      value |= (next & 0x7FL) << shift;
-      if (next >= 0) {
-        at = place;
+    for (int shift = 0; shift < 64; shift += 7) {
+      int next = u8();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
         return value;
       }
     }

@@ -101,21 +101,6 @@ public final class Output {
       return u8((int) value);
     }
     reserve(10);
-    if (value >>> 56 != 0) {
-      return longVarint(value);
-    }
-    // A loop's end would often be guessed wrong. So this spreads the bits, and writes eight bytes.
-    long spread = value & 0x0FFF_FFFFL | (value & 0x00FF_FFFF_F000_0000L) << 4;
-    spread = spread & 0x0000_3FFF_0000_3FFFL | (spread & 0x0FFF_C000_0FFF_C000L) << 2;
-    spread = spread & 0x007F_007F_007F_007FL | (spread & 0x3F80_3F80_3F80_3F80L) << 1;
-    int last = (Long.SIZE - 1 - Long.numberOfLeadingZeros(spread)) / Byte.SIZE;
-    long continued = 0x8080_8080_8080_8080L & (1L << last * Byte.SIZE) - 1;
-    Bytes.setLong(bytes, size, Long.reverseBytes(spread | continued));
-    size += last + 1;
-    return this;
-  }
-
-  private Output longVarint(long value) {
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
       bytes[size++] = (byte) (rest | 0x80);
