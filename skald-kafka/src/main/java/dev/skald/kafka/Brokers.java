@@ -98,7 +98,7 @@ final class Brokers implements Topics {
 
   private KafkaConsumer<byte[], byte[]> consumer() {
     if (consumer == null) {
-      Map<String, Object> settings = new HashMap<>(workersSettings());
+      Map<String, Object> settings = workersSettings();
       settings.putAll(config.originalsWithPrefix(OVERRIDE));
       List.of(GROUP_ID_CONFIG, GROUP_INSTANCE_ID_CONFIG, CLIENT_ID_CONFIG)
           .forEach(settings::remove);
@@ -120,7 +120,7 @@ final class Brokers implements Topics {
       return settings;
     } catch (ReflectiveOperationException hidden) {
       if (config.originals().containsKey(OVERRIDE + BOOTSTRAP_SERVERS_CONFIG)) {
-        return Map.of();
+        return new HashMap<>();
       }
       throw new ConfigException(
           "This worker hides its settings from the sink. Set %s%s, and override any settings for security in the same way"
