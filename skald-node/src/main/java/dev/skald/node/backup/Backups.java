@@ -63,16 +63,15 @@ public final class Backups implements AutoCloseable {
             : new Shipper(host, archived.destination(), inherited, () -> claim(archived.order()));
     watch = archived == null ? null : new ArchiveWatch(host, peers, archived);
     metrics.gauge("skald.archive.on", () -> archives ? 1 : 0);
-    metrics.gauge("skald.archive.restorable.seconds", () -> restorable().orElse(0) / 1000);
+    metrics.gauge(
+        "skald.archive.restorable.seconds", () -> Cuts.secondFrom(restorable().orElse(0)) / 1000);
     metrics.counter("skald.archive.shipped.bytes", () -> shipper == null ? 0 : shipper.bytes.get());
     metrics.counter("skald.archive.failures", () -> shipper == null ? 0 : shipper.failures.get());
   }
 
-  /** The second that names {@link Restorable#time}. It is empty unless the archive is on. */
+  /** See {@link Restorable#time}. It is empty unless the archive is on. */
   public OptionalLong restorable() {
-    return watch == null
-        ? OptionalLong.empty()
-        : OptionalLong.of(Cuts.secondFrom(watch.restorable()));
+    return watch == null ? OptionalLong.empty() : OptionalLong.of(watch.restorable());
   }
 
   /** Gives a test of whether this node's replicas know the archive to have all that is done now. */

@@ -56,7 +56,8 @@ function archiveTile({ nodes }) {
   if (!best.restorable) return tile("Restorable up to", "–", "not known yet", "warn");
   const clocks = nodes.filter((node) => node.stats).map((node) => node.stats.time).sort((a, b) => a - b);
   const lag = Math.max(0, clocks[Math.floor(clocks.length / 2)] - best.restorable);
-  return tile("Restorable up to", instant(best.restorable).slice(11, 19), `UTC, ${duration(lag)} ago`, lag > 60_000 ? "warn" : "");
+  const second = Math.ceil(best.restorable / 1000) * 1000; // A restore to it takes a backup from just before.
+  return tile("Restorable up to", instant(second).slice(11, 19), `UTC, ${duration(lag)} ago`, lag > 60_000 ? "warn" : "");
 }
 
 function recoveryNotice(led) {
