@@ -14,10 +14,10 @@
 | Keep the first initial state as one object | Its constructor would see a mix of old and new values, and an optional record that was empty at first has no fields to give. |
 | **Each shard keeps the first JSON of each field** | Chosen. |
 
-**Fix.** A shard has a row for each object type, `StateHistory`. A new leader compares it with its own initial state. Where they differ, `FirstValues` adds the first value to a stored state's bytes before the reader, an index or the feed sees them, so those needed no change. A value is forgotten when a build without its field leads, so a mistaken default can be rolled back and mended.
+**Fix.** A shard has a row for each object type, `StateHistory`. A new leader compares it with its own initial state. Where they differ, `FirstValues` adds the first value to a stored state's bytes before the reader, an index or the feed sees them, so those needed no change. A state in the earliest releases' JSON has its own reader, which is given an initial state made of the first values. A value is forgotten when a build without its field leads, so a mistaken default can be rolled back and mended.
 
 **Cost.** One row for each type on each shard, about the size of the initial state for each level of its nesting, and new in format 7. A turn looks in a map that is usually empty. Only a state that does not have this build's exact fields is scanned. Nothing was timed.
 
-**Not covered.** A value that changed before format 7 stays changed. A state that 0.3.0 or earlier wrote last has its own reader, which goes by the running build. Shards whose first leaders had different settings keep different values, each for good.
+**Not covered.** A value that changed before format 7 stays changed. Shards whose first leaders had different settings keep different values, each for good.
 
-**Test.** `FirstValuesTest`.
+**Tests.** `FirstValuesTest` and `OldFirstValuesTest`.

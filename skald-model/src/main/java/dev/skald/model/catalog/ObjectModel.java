@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One object type: its handlers, and how its state is stored. */
@@ -154,8 +155,13 @@ public final class ObjectModel {
 
   /** What its indexes file a stored state under. */
   public Filing file(int version, byte[] stored) {
+    return file(stored, () -> read(version, stored));
+  }
+
+  /** {@code decode} is called only if the bytes can't tell. */
+  Filing file(byte[] stored, Supplier<@Nullable Object> decode) {
     return indexed == null
         ? Filing.NONE
-        : IndexModel.file(indexes, indexed.read(stored, () -> read(version, stored)), List.of(""));
+        : IndexModel.file(indexes, indexed.read(stored, decode), List.of(""));
   }
 }

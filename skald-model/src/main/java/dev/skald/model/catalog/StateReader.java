@@ -76,7 +76,7 @@ public final class StateReader {
 
   /** As {@link ObjectModel#file}. */
   public Filing file(int version, byte[] stored) {
-    return model.file(version, first.complete(stored));
+    return model.file(first.complete(stored), () -> read(version, stored, null));
   }
 
   /**

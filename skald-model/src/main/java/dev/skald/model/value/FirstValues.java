@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each field of an initial state was when a shard first met it. A stored state that lacks the
@@ -39,6 +40,8 @@ public final class FirstValues {
 
   /** Those to which this build would give something else. */
   private final Map<String, String> differing = new HashMap<>();
+
+  private volatile @Nullable ValueCodec forOldStates;
 
   /** Keeps the {@code earlier} values for the places that this build's initial states have. */
   public FirstValues(ValueCodec codec, Map<String, String> earlier) {
@@ -93,6 +96,19 @@ public final class FirstValues {
     return Stored.header(new Output(stored.length + 64), version)
         .raw(whole.getBytes(UTF_8))
         .toBytes();
+  }
+
+  /**
+   * An early release left out fields that it knew, so its JSON can't be completed. This runs the
+   * application's code.
+   */
+  ValueCodec codecForOldStates() {
+    ValueCodec made = forOldStates;
+    if (made == null) {
+      made = codec.beginningWith(this);
+      forOldStates = made;
+    }
+    return made;
   }
 
   private void fill(Struct record, String place, List<Member> members) {

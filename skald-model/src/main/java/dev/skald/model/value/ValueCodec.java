@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skald.model.legacyjson.OldHeader;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Output;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -193,7 +194,9 @@ public final class ValueCodec {
   /** The same, where the fields that it lacks take their {@code first} values. */
   public Object readState(
       byte[] stored, int version, @Nullable UnknownFields read, FirstValues first) {
-    if (Stored.isVersioned(stored) && Stored.version(stored, 0) == migrations.size()) {
+    if (!Stored.isVersioned(stored)) {
+      return first.codecForOldStates().readState(stored, version, read);
+    } else if (Stored.version(stored, 0) == migrations.size()) {
       try {
         return requireNonNull(parse(new ValueReader(stored, Stored.HEADER, stored.length, null)));
       } catch (RuntimeException anotherBuilds) {
@@ -201,6 +204,21 @@ public final class ValueCodec {
       }
     }
     return readState(first.complete(stored), version, read);
+  }
+
+  /** This codec of a state, with those {@code first} values in each version's initial state. */
+  ValueCodec beginningWith(FirstValues first) {
+    List<Migration> earlier = new ArrayList<>();
+    for (Migration each : migrations) {
+      ValueCodec from = each.from.beginningWith(first, earlier.size(), List.of());
+      earlier.add(new Migration(from, each.change, each.borrowed));
+    }
+    return beginningWith(first, migrations.size(), earlier);
+  }
+
+  private ValueCodec beginningWith(FirstValues first, int version, List<Migration> earlier) {
+    byte[] whole = first.complete(Stored.header(new Output(4), version).u8('{').u8('}').toBytes());
+    return new ValueCodec(types, type, role, decode(whole, 0, whole.length, null), earlier);
   }
 
   /** Takes a value of the type that it had at that version through the later migrations. */
