@@ -11,6 +11,7 @@ import dev.skald.api.NotSent;
 import dev.skald.api.Refusal;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
+import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
@@ -89,6 +90,30 @@ class NotSentTest {
   private Sim shop(Function<Attempt, CompletionStage<String>> code) {
     Service<Bank> bank = Service.of("bank", Bank.class, new Bank(code, refunds));
     return Sim.of(App.named("shop").saga(SALE).service(bank.withKeyLifetime(Duration.ofDays(1))));
+  }
+
+  @Test
+  void aChargeShouldBeUndoneThoughItsLibrarysOwnRepeatSentNothing() {
+    List<String> charges = new ArrayList<>();
+    Sim sim =
+        shop(
+            attempt ->
+                attempt.blocking(
+                    () -> {
+                      if (charges.isEmpty()) {
+                        charges.add("ch_1"); // Its answer is lost, and the library tries again.
+                      }
+                      return charge();
+                    }));
+    sim.start(SALE, "s", true);
+    sim.advance(Duration.ofSeconds(11));
+    down = false;
+    sim.advance(Duration.ofMinutes(1));
+
+    OpenBug.expect(
+        "NotSent is believed though a library has resent the request",
+        () -> assertThat(refunds).isEqualTo(charges),
+        () -> assertThat(refunds).isEmpty());
   }
 
   @ParameterizedTest
