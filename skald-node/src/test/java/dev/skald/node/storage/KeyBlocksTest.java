@@ -153,7 +153,7 @@ class KeyBlocksTest {
       assertHasOnly(30_000 * (round + 1), 97);
       assertThat(store.get(key(2, -1))).isEqualTo(valueOf(round));
       byte[][] keys =
-          IntStream.range(-100, 100).mapToObj(i -> key(2, 293 * i)).toArray(byte[][]::new);
+          IntStream.range(-100, 100).mapToObj(i -> key(2, 293L * i)).toArray(byte[][]::new);
       boolean[] absent = store.rulesOut(keys);
       assertThat(Arrays.copyOfRange(absent, 0, 100)).contains(true);
       assertThat(Arrays.copyOfRange(absent, 100, 200)).containsOnly(false);
