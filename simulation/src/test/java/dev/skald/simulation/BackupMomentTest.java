@@ -262,7 +262,7 @@ class BackupMomentTest {
                     return troubled ? slowly(answers) : answers;
                   }
 
-                  /** A long notice leaves time for an election. */
+                  // A long notice leaves time for an election.
                   private List<Backup.Timed> slowly(List<Backup.Timed> answers) {
                     stage.time.runFor(1000);
                     return answers.stream().map(each -> fastBy(each, slowMillis)).toList();
