@@ -222,6 +222,7 @@ final class LogWriter {
       markEnd();
     }
     catalog.apply(target, frame, target.end + buffer.limit());
+    pool.wrote(buffer.limit());
     if (!frame.isEmpty() && frame.getFirst().kind() != Write.Kind.OPENING) {
       batch.clear();
       if (relocating) {

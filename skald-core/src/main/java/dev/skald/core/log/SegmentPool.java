@@ -20,6 +20,14 @@ final class SegmentPool {
   private static final int READY = 2;
   private static final int MOST_FREE = 8;
 
+  /**
+   * Zeroing a new segment saves each sync a small write, and doubles the bytes. Frames grow this
+   * large only when the disk or the node is behind, and then the bytes cost more.
+   */
+  private static final int LARGE_FRAME = 64 << 10;
+
+  private static final int FRAMES_AVERAGED = 64;
+
   private final Disk disk;
   private final LogLimits limits;
   private final LogThreads threads;
@@ -40,6 +48,7 @@ final class SegmentPool {
   private volatile long closedUpTo;
   private volatile long goneUpTo;
   private volatile long replacedUpTo;
+  private volatile int meanFrameBytes;
   private long lastOffered;
   private @Nullable Runnable leaver;
   private volatile Runnable afterTrim = () -> {};
@@ -103,6 +112,12 @@ final class SegmentPool {
    */
   void afterTrim(Runnable task) {
     afterTrim = task;
+  }
+
+  /** The writer tells it the size of each frame. */
+  void wrote(int frameBytes) {
+    int before = meanFrameBytes;
+    meanFrameBytes = before + (frameBytes - before) / FRAMES_AVERAGED;
   }
 
   /** Gives the next segment, or null and runs {@code whenReady} later. */
@@ -199,7 +214,7 @@ final class SegmentPool {
       String name = trimmed.getFirst().name();
       // An attempt that failed may still have taken effect.
       if (disk.list().contains(name)) {
-        int wanted = disk.freeBytes() > limits.retained() ? MOST_FREE : 1;
+        int wanted = hasAmpleRoom() ? MOST_FREE : 1;
         if (trimmed.getFirst().sequence > closedUpTo && free().size() < wanted) {
           retire(disk, name);
         } else {
@@ -228,9 +243,15 @@ final class SegmentPool {
     long grown = Long.highestOneBit(catalog.usedBytes());
     int capacity = Math.clamp(grown, limits.smallestSegment(), limits.largestSegment());
     LogFormat.Header next = new LogFormat.Header(nextSequence, random.nextLong(), capacity, true);
-    Segment segment = create(disk, from, next, !starved());
+    // Zeros also claim the segment's room, which matters on a disk that is filling.
+    boolean worthZeroing = meanFrameBytes < LARGE_FRAME || !hasAmpleRoom();
+    Segment segment = create(disk, from, next, worthZeroing && !starved());
     nextSequence++;
     return segment;
+  }
+
+  private boolean hasAmpleRoom() throws IOException {
+    return disk.freeBytes() > limits.retained();
   }
 
   private List<String> free() throws IOException {

@@ -27,6 +27,7 @@ final class MemoryDisk implements Disk {
   private final Map<String, MemoryFile> files = new TreeMap<>();
   boolean full;
   boolean unreadable;
+  long zeroedBytes;
 
   /** Whether what a failed sync drops can still be read until the power fails, as from a cache. */
   boolean cached;
@@ -151,7 +152,7 @@ final class MemoryDisk implements Disk {
     public void write(long offset, ByteBuffer source) throws IOException {
       int from = (int) offset;
       int to = from + source.remaining();
-      fill(to);
+      grow(to);
       unsynced.add(new Overwritten(from, Arrays.copyOfRange(bytes, from, to)));
       source.get(bytes, from, to - from);
       written = Math.max(written, to);
@@ -207,6 +208,12 @@ final class MemoryDisk implements Disk {
 
     @Override
     public void fill(long wanted) throws IOException {
+      int before = size;
+      grow(wanted);
+      zeroedBytes += size - before;
+    }
+
+    private void grow(long wanted) throws IOException {
       beforeChange.run();
       if (full) {
         throw new IOException("the simulated disk is full");

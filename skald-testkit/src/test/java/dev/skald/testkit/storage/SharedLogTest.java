@@ -40,6 +40,28 @@ class SharedLogTest {
   }
 
   @Test
+  void newSegmentsAreZeroedOnlyWhileFramesAreSmall() {
+    appendFrames(200, 200 << 10);
+    long before = disk.logDisk().zeroedBytes;
+    appendFrames(50, 200 << 10);
+    assertThat(disk.logDisk().zeroedBytes).isPositive().isEqualTo(before);
+
+    appendFrames(300, 100);
+    assertThat(disk.logDisk().zeroedBytes).isGreaterThan(before);
+    long last = busy.lastIndex();
+    disk.powerLoss();
+    start(true);
+    assertThat(busy.lastIndex()).isEqualTo(last);
+  }
+
+  private void appendFrames(int count, int bytes) {
+    for (int i = 0; i < count; i++) {
+      busy.append(new Log.Entry(busy.lastIndex() + 1, 1, 1, new byte[bytes]), 0);
+      time.settle();
+    }
+  }
+
+  @Test
   void oneSyncWakesALoopOnce() {
     append(busy, 1);
     time.wakeUps = 0;
