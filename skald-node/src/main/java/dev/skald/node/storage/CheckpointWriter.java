@@ -117,12 +117,18 @@ final class CheckpointWriter {
       for (Path file : tables.getOrDefault(database.journal, List.of())) {
         smallJournalFiles += Files.size(file) < JournalFiles.SMALL_FILE ? 1 : 0;
       }
+      long bytesToCompact = 0;
+      for (Family family : database.compacted()) {
+        for (Path file : tables.getOrDefault(family, List.of())) {
+          bytesToCompact += Files.size(file);
+        }
+      }
       database.filters.add(database, files.hashes(), position.index());
       Ingestion.run(database, tables, settings);
       expiry.contentsChanged();
       compactor.checkpointed(database, smallJournalFiles, files.replacesJournalRows());
       int runs = database.compacted().stream().mapToInt(Family::sortedRuns).max().orElseThrow();
-      settings.pace.report(runs, System.nanoTime());
+      settings.pace.report(runs, bytesToCompact, System.nanoTime());
     }
   }
 }

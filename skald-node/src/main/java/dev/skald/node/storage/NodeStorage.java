@@ -89,9 +89,10 @@ public final class NodeStorage implements Storage, AutoCloseable {
     threads.later(WATCH_MILLIS, this::watchFolder);
   }
 
-  /** Has erasure yield to the loops whose load this is. */
+  /** Has erasure and compaction yield to the loops whose load this is. */
   public void yieldTo(HostLoad load) {
     eraser.load = load;
+    settings.pace.yieldTo(load::spare);
   }
 
   /** A folder that is emptied at each start. */

@@ -45,7 +45,6 @@ public final class Database implements AutoCloseable {
 
   public static final int FORMAT = 2;
 
-  private static final int MOST_UNMERGED_FILES = CompactionPace.TRIGGER + 32;
   private static final int OVERDUE_WINDOWS_A_DOUBLING = 16;
   private static final byte[] JOURNAL_NAME = "journal".getBytes(US_ASCII);
   private static final byte[] FIRST_JOURNAL = {Store.JOURNAL_TABLE};
@@ -471,7 +470,7 @@ public final class Database implements AutoCloseable {
   /** Whether so many files wait for compaction that reads would become slow. */
   public boolean isFarBehind() throws RocksDBException {
     for (Family family : compacted()) {
-      if (family.filesAtLevel0() >= MOST_UNMERGED_FILES) {
+      if (family.filesAtLevel0() >= CompactionPace.MOST_RUNS) {
         return true;
       }
     }
