@@ -18,7 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.skald.node.storage.rocks.Builders;
+import java.util.concurrent.Semaphore;
 import org.rocksdb.RocksDBException;
 
 /** Saves one store's checkpoints, on the store's thread. Trying one again is safe. */
@@ -27,7 +27,7 @@ final class CheckpointWriter {
 
   private final StoreFolder folder;
   private final RocksSettings settings;
-  private final Builders builders;
+  private final Semaphore builders;
   private final Expiry expiry;
   private final Compactor compactor;
   private final TableWriter.Buffers buffers;
@@ -36,7 +36,7 @@ final class CheckpointWriter {
   CheckpointWriter(
       StoreFolder folder,
       RocksSettings settings,
-      Builders builders,
+      Semaphore builders,
       Expiry expiry,
       Compactor compactor,
       TableWriter.Buffers buffers) {
@@ -102,13 +102,13 @@ final class CheckpointWriter {
             buffers,
             time,
             expiry.forWindows(time),
-            builders)) {
-      builders.enter();
+            builders::getQueueLength)) {
+      builders.acquireUninterruptibly();
       try {
         database.filters.refresh(database);
         files.add(changes);
       } finally {
-        builders.leave();
+        builders.release();
       }
       expiry.spentNotes().forEach(note -> files.setOwnRow(note, null));
       files.setOwnRow(Database.positionKey(), Database.encode(format, position));

@@ -11,7 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import dev.skald.node.storage.rocks.Builders;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +23,8 @@ final class StorageThreads implements LogThreads {
   private static final long QUICK_STEP_NANOS = 600_000;
 
   /** Taken while a checkpoint's files are built, so that few compete with the loops at once. */
-  final Builders builders = new Builders();
+  final Semaphore builders =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
 
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final CountDownLatch stopped = new CountDownLatch(1);

@@ -45,7 +45,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
   private final TableWriter.Buffers buffers;
   private final long time;
   private final long keptFrom;
-  private final Builders builders;
+  private final IntSupplier waiting;
   private final List<TableWriter> writers = new ArrayList<>();
   private final TableWriter rows;
   private final Map<Family, TableWriter> windowFiles = new LinkedHashMap<>();
@@ -83,7 +83,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
       TableWriter.Buffers buffers,
       long time,
       long keptFrom,
-      Builders builders)
+      IntSupplier waiting)
       throws RocksDBException {
     this.database = database;
     this.stem = stem;
@@ -91,7 +91,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
     this.buffers = buffers;
     this.time = time;
     this.keptFrom = keptFrom;
-    this.builders = builders;
+    this.waiting = waiting;
     rows = newWriter(settings.rowFiles);
   }
 
@@ -252,7 +252,7 @@ public final class CheckpointFiles implements Store.ChangeVisitor, AutoCloseable
     if (System.nanoTime() - yieldedAt > stretchNanos) {
       Thread.yield();
       yieldedAt = System.nanoTime();
-      stretchNanos = builders.stretchNanos();
+      stretchNanos = STRETCH_NANOS << (2 * Math.min(waiting.getAsInt(), MOST_WAITING));
     }
   }
 
