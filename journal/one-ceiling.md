@@ -57,3 +57,25 @@ A late call becomes a row, as other held-back calls do. A saga with one call onl
 - Clients that come back to a healthy cluster.
 - Calls that follow a slow one through an object's callback, or in another saga of a tree. The delay is kept only in the saga's memory, across its steps on objects.
 - If a host dies during the stall, the rush after the takeover is part of the rate at which the calls arose. The peak was 2.5 and 2.9 in two builds before the last, against 6.8, and the test allows 3.
+
+## Later: by the calls that went missing
+
+A backlog outside the cluster is made of calls that did not come. A surge has no gap before it. So a third design, `Absence`, takes a steady load that stops altogether for 3 s as an outage.
+Its return is paced only until as many calls have come as went missing, and a tenth more. A load is awaited for half as long as it had lasted, so batches never are.
+
+| day, in simulation | always | by origins alone | with absences |
+| --- | --- | --- | --- |
+| Clients are cut off for 4 s from a healthy cluster | At most 2 | Over 2 | At most 2 |
+| Bursts of four to six times the rate, with lulls of 0.8 s | Waits of over 2 s | Served | Served |
+| A lull of 4 s, and then a batch of four times what went missing | Not run | Served | Served |
+
+**We kept it.** `surge` has no gap, so it runs the same code as before. The price is that a true lull of 3 s or more, and then over twice the rate, looks the same as a cut. That load waits for up to about the lull's length.
+
+It first began after 1 s. The driver's search for the highest rate sleeps for 2 s between steps, and load tests in general do, so we moved it to the length of an outage. A shorter gap only keeps the rate from fading.
+Late calls must count as calls: without that, a lull was noticed only after the rate had faded, and a sound load was held to 500 a second of 800.
+
+A cut of only some clients is still not paced. It looks like an ordinary dip, which must not delay the rush after it.
+
+## Later: a declared rate
+
+A declared rate used to replace the pace, so declaring a generous one let a healed service get that whole rate at once. It now only adds a bound, as a limit in flight does. A long backlog beside 333 calls a second, under a declared 1,000, drains with a peak of 453 where it had over 900.

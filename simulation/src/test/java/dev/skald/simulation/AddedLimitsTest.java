@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A limit in flight, or a second address, takes no other protection from a service. */
+/** A declared limit, or a second address, takes no other protection from a service. */
 @ParameterizedClass
 @MethodSource("dev.skald.simulation.Market#seeds")
 class AddedLimitsTest {
@@ -23,7 +23,11 @@ class AddedLimitsTest {
   }
 
   private Market warm(int inFlight) {
-    Market market = new Market(seed, 3, 3, Duration.ofMinutes(1), 0, inFlight);
+    return warm(0, inFlight);
+  }
+
+  private Market warm(int perSecond, int inFlight) {
+    Market market = new Market(seed, 3, 3, Duration.ofMinutes(1), perSecond, inFlight);
     market.latencyMillis = 5;
     market.failingStatus = 503;
     market.rate = RATE;
@@ -46,6 +50,11 @@ class AddedLimitsTest {
   @ValueSource(ints = {24, 1000})
   void aServiceWithALimitIsPacedAfterItsOutage(int inFlight) {
     assertAnOutageEndsWithNoSurge(warm(inFlight));
+  }
+
+  @Test
+  void soIsOneWithADeclaredRate() {
+    assertAnOutageEndsWithNoSurge(warm(10 * RATE, 0));
   }
 
   @Test

@@ -186,6 +186,12 @@ final class Market {
   /** One call in seven takes this long instead, unless it is 0. */
   long tailMillis;
 
+  /** Unless it is 0, calls' times are log-normal, and one in a hundred is longer than this. */
+  long p99Millis;
+
+  /** The provider answers 429 to any call beyond so many in a second. */
+  int callsAllowed = Integer.MAX_VALUE;
+
   /** How many of the next keys are to fail for ever. */
   int keysToBreak;
 
@@ -227,6 +233,8 @@ final class Market {
   private final Queue<Visit> outside = new ArrayDeque<>();
   private int connected;
   private int ids;
+  private long second;
+  private int callsInSecond;
 
   Market(long seed, int nodes, int shards, Duration deadline, int maxPerSecond, int maxInFlight) {
     this(seed, new Layout(nodes, 1, shards, Settings.DEFAULT), deadline, maxPerSecond, maxInFlight);
@@ -482,7 +490,11 @@ final class Market {
     FakeRequest sent = new FakeRequest(request);
     String key = sent.header("Idempotency-Key").orElseThrow();
     Gateway.Charge charge = sent.json(Gateway.Charge.class);
-    if (charge.card == Card.THROTTLED || keysInProgress.size() >= capacity) {
+    callsInSecond = second == now() / 1000 ? callsInSecond + 1 : 1;
+    second = now() / 1000;
+    if (charge.card == Card.THROTTLED
+        || keysInProgress.size() >= capacity
+        || callsInSecond > callsAllowed) {
       String wait = charge.card == Card.THROTTLED ? "3600" : "1";
       return CompletableFuture.completedFuture(
           FakeResponse.status(429).withHeader("Retry-After", wait));
@@ -500,9 +512,7 @@ final class Market {
       failedRetries.add(now());
     }
     long usualMillis = tailMillis > 0 && calls.size() % 7 == 0 ? tailMillis : latencyMillis;
-    long millis =
-        (long)
-            ((failingRefund ? refundsFailAfterMillis : usualMillis) * random.nextDouble(0.8, 1.2));
+    long millis = (long) ((failingRefund ? refundsFailAfterMillis : usualMillis) * spread());
     if (Provider.isCharge(sent)) {
       heldMillis.merge(charge.reference(), millis, Long::sum);
     } else if (!fails) {
@@ -519,6 +529,12 @@ final class Market {
                   : FakeResponse.json(200, Map.of("id", key)));
         });
     return answer;
+  }
+
+  private double spread() {
+    return p99Millis == 0
+        ? random.nextDouble(0.8, 1.2)
+        : Math.pow((double) p99Millis / latencyMillis, random.nextGaussian() / 2.326);
   }
 
   /** Lets the whole flood end. */

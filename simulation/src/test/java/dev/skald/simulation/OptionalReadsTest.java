@@ -3,6 +3,7 @@ package dev.skald.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,6 +32,20 @@ class OptionalReadsTest {
     assertThat(market.visits.stream().filter(visit -> visit.refused).count())
         .as("refused %s", market)
         .isZero();
+    assertThat(market.missedDeadlines()).as("%s", market).isZero();
+    assertThat(market.p99(began, began + 20_000)).as("%s", market).isLessThan(1500);
+  }
+
+  /** They need 25 permits while they are wanted, and would take 200 until their time-outs. */
+  @Test
+  void readsThatHangGiveUpTheirPermitsWithTheirSagas() {
+    Market market = new Market(seed, 1, 1, Duration.ofSeconds(5), 0, 60);
+    market.type = "vetted";
+    market.rate = 20;
+    market.run(10);
+    market.historyStatus = 0;
+    long began = market.run(25);
+
     assertThat(market.missedDeadlines()).as("%s", market).isZero();
     assertThat(market.p99(began, began + 20_000)).as("%s", market).isLessThan(1500);
   }

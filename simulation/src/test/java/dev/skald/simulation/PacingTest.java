@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -122,16 +123,17 @@ class PacingTest {
     assertNoSurge(market, crash);
   }
 
-  @Test
-  void newSagasPassALongBacklogWhichDrainsAtTheConfiguredLimit() {
-    Market market = warm(1, 1, Duration.ofDays(1), 1000);
+  @ParameterizedTest
+  @CsvSource({"1000, 499", "440, 440"})
+  void newSagasPassALongBacklogWhichKeepsUnderBothThePaceAndADeclaredRate(int declared, int most) {
+    Market market = warm(1, 1, Duration.ofDays(1), declared);
     long crash = crashWithBacklog(market, 5000);
     market.run(3);
     assertNormal(market);
     assertThat(market.flood).anyMatch(visit -> !visit.over);
     market.drain();
 
-    assertThat(market.peak(crash)).isBetween(900, 1000);
+    assertThat(market.peak(crash)).isBetween(most * 9 / 10, most);
     assertThat(market.flood).allMatch(visit -> visit.accepted && !visit.missedDeadline);
   }
 
@@ -204,8 +206,8 @@ class PacingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 25})
-  void theCleanUpAfterTimeOutsIsNotLearntAsNormal(int slowSeconds) {
+  @CsvSource({"10, 0", "25, 0", "35, 501"})
+  void theCleanUpAfterTimeOutsIsNotLearntAsNormal(int slowSeconds, int leastRefunds) {
     Market market = new Market(seed, 1, 9, DEADLINE, 0, 0);
     market.rate = 600;
     market.run(10);
@@ -214,7 +216,7 @@ class PacingTest {
     market.latencyMillis = 50;
     market.run(45);
 
-    assertThat(market.refunds).isGreaterThan(500);
+    assertThat(market.refunds).isGreaterThanOrEqualTo(leastRefunds);
     assertThat(market.peak(began)).as("%s", market).isLessThanOrEqualTo(900);
   }
 

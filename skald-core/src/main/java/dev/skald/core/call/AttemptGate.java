@@ -47,6 +47,7 @@ record AttemptGate(Context context, KeyAges ages, Outcomes outcomes, LateSteps l
       if (margin > 0 && listener.deadline(call) - context.passed() < margin) {
         calls.spill(slot);
         Key row = requireNonNull(slot.row);
+        calls.take(row);
         late.passOver(
             calls.lineOf(row).rows, row, Math.max(context.passed(), listener.deadline(call)));
         return true;

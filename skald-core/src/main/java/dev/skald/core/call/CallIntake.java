@@ -1,6 +1,7 @@
 package dev.skald.core.call;
 
 import dev.skald.core.channel.StepKey;
+import org.jspecify.annotations.Nullable;
 
 /** The side of {@link Calls} that objects and sagas use. */
 public interface CallIntake {
@@ -24,10 +25,10 @@ public interface CallIntake {
   boolean drop(String service, long ticket, StepKey key);
 
   /**
-   * Whether a saga with that hash that starts now, and needs that service, can expect to meet its
-   * deadline.
+   * Whether a saga with that hash that starts now, and needs that action of that service (or any,
+   * for null), can expect to meet its deadline.
    */
-  boolean admits(String service, int saga, long deadlineMillis);
+  boolean admits(String service, @Nullable String action, int saga, long deadlineMillis);
 
   /** Whether every service that this shard has called {@link #admits} such a saga. */
   boolean allAdmit(int saga, long deadlineMillis);

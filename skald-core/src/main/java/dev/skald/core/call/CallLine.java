@@ -23,6 +23,7 @@ final class CallLine {
 
   final int id;
   final DueQueue rows;
+  final LineDeadlines deadlines = new LineDeadlines();
   int count;
 
   CallLine(int id, DueQueue rows) {

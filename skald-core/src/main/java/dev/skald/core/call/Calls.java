@@ -216,9 +216,9 @@ public final class Calls implements CallIntake {
   }
 
   @Override
-  public boolean admits(String service, int saga, long deadlineMillis) {
+  public boolean admits(String service, @Nullable String action, int saga, long deadlineMillis) {
     Throttle throttle = services.get(service);
-    if (throttle == null || throttle.admits(saga, deadlineMillis)) {
+    if (throttle == null || throttle.admits(action, saga, deadlineMillis)) {
       return true;
     }
     throttle.refused(saga);
@@ -228,7 +228,7 @@ public final class Calls implements CallIntake {
   @Override
   public boolean allAdmit(int saga, long deadlineMillis) {
     for (Throttle throttle : throttles) {
-      if (!throttle.admits(saga, deadlineMillis)) {
+      if (!throttle.admits(null, saga, deadlineMillis)) {
         return false;
       }
     }
@@ -333,6 +333,11 @@ public final class Calls implements CallIntake {
     flight.prepare();
     if (gate.stops(choice, flight, ranAt, listener)) {
       return;
+    }
+    if (flight.onlyReads && call.onlyReads() && call.purpose() == Call.Purpose.STEP) {
+      // A saga that has outlived its deadline is waiting for something else, and still wants it.
+      long left = listener.deadline(call) - context.passed();
+      flight.wantFor(left > 0 ? left + ServicePace.HOLD_UP_MILLIS : Long.MAX_VALUE);
     }
     calls.mark(choice.slot(), flight.call());
     throttle.began(flight, choice.queue());

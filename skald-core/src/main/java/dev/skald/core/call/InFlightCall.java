@@ -57,6 +57,12 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
   /** The least wait before the next attempt, if that address had no room. */
   long restMillis;
 
+  /** The chance of failing for which a retry was charged as it began. */
+  double risk;
+
+  /** For how long anyone wants its answer. */
+  private long wantedMillis = Long.MAX_VALUE;
+
   /** Its place in its leader's list. */
   int index;
 
@@ -430,9 +436,11 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
       return new Ending.Refused(
           Failure.shorten(refusal.getMessage()), refusal.isKeyChecked(), doubt);
     }
+    // An answer that takes longer than a saga waits may be quick enough for its service.
+    boolean unwanted = loop.millis() - launchedAt >= wantedMillis;
+    boolean overloaded = (timedOut || metOverload()) && !unwanted;
     boolean harmless = onlyReads || sentNothing();
-    Ending.Failed failed =
-        Ending.failed(cause, timedOut || metOverload(), !earlierInDoubt() && harmless);
+    Ending.Failed failed = Ending.failed(cause, overloaded, !earlierInDoubt() && harmless);
     return earlierInDoubt() && !onlyReads && Ending.saysNotSent(cause)
         ? failed.afterDoubt()
         : failed;
@@ -446,7 +454,12 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     return onlyReads ? null : against(refusal);
   }
 
+  /** Before it is marked, cuts its time-out short, so that it soon frees its permit and thread. */
+  void wantFor(long millis) {
+    wantedMillis = millis;
+  }
+
   long timeout() {
-    return policy.timeout().toMillis();
+    return Math.min(policy.timeout().toMillis(), wantedMillis);
   }
 }

@@ -18,8 +18,8 @@ final class LateSteps {
 
   private final PriorityQueue<Step> steps = new PriorityQueue<>(comparingLong(Step::deadline));
 
+  /** The row must have been taken. */
   void passOver(DueQueue queue, Key row, long deadline) {
-    queue.take(row);
     steps.add(new Step(deadline, queue, row));
   }
 

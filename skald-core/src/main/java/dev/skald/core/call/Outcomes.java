@@ -299,10 +299,7 @@ final class Outcomes {
 
   /** Queues a call that has been tried, and is not stalled. */
   void queue(ServiceQueue calls, long due, Call call, Calls.Listener listener) {
-    calls.add(CallQueue.tried(call), due, call);
-    if (call.purpose() == Call.Purpose.STEP) {
-      calls.retryDeadlines.add(due, listener.deadline(call));
-    }
+    add(calls, CallQueue.tried(call), due, call, listener);
     offerDrop(call, due, listener);
   }
 
@@ -314,7 +311,7 @@ final class Outcomes {
       Call call,
       String reason,
       Calls.Listener listener) {
-    Key row = calls.add(queue, due, call);
+    Key row = add(calls, queue, due, call, listener);
     String why = call.title() + ": " + reason;
     context.stalledWork.report(
         call.owner(),
@@ -325,6 +322,15 @@ final class Outcomes {
         row.bytes());
     listener.stalled(call, why);
     offerDrop(call, due, listener);
+  }
+
+  private static Key add(
+      ServiceQueue calls, CallQueue queue, long due, Call call, Calls.Listener listener) {
+    Key row = calls.add(queue, due, call);
+    if (call.purpose() == Call.Purpose.STEP) {
+      calls.lineOf(row).deadlines.note(due, listener.deadline(call));
+    }
+    return row;
   }
 
   private static void offerDrop(Call call, long due, Calls.Listener listener) {

@@ -1,5 +1,6 @@
 package dev.skald.core.call;
 
+import dev.skald.core.pace.Outlook;
 import dev.skald.core.pace.ServicePace;
 import dev.skald.core.state.Key;
 import java.util.BitSet;
@@ -16,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class ServiceAdmission {
   /** Where a saga's call would wait. */
   enum Place {
-    /** Nowhere, and it would take nothing from the backlog. */
-    FREE,
     /** Ahead of the backlog, in room that the backlog could have used. */
     AHEAD,
+    /** Ahead of it at first, and then perhaps in it, since its action often fails. */
+    AT_RISK,
     /** In the backlog, because the service has no room for it now. */
     BEHIND,
-    /** In the backlog, because it has been refused before. */
+    /** In the backlog, because it has been refused before or the pace has no room. */
     RETURNING
   }
 
@@ -47,6 +48,9 @@ final class ServiceAdmission {
   private final ServiceQueue calls;
   private final double declaredRate;
 
+  /** Whether the service has declared limits, which may leave a backlog less than the pace does. */
+  private final boolean limited;
+
   // The numbers of the lines whose reads have had a default, and have had none.
   private final BitSet optionalReads = new BitSet();
   private final BitSet neededReads = new BitSet();
@@ -59,8 +63,11 @@ final class ServiceAdmission {
   /** The whole deadline of the oldest held-back step, taken as typical of the rest. */
   private long heldDeadlineMillis = Long.MAX_VALUE;
 
-  /** The least time left to a step whose retry waits for the pace. */
-  private long retryLeftMillis = Long.MAX_VALUE;
+  /** The rate that the steps need which wait for the pace or a permit. */
+  private double neededRate;
+
+  /** Whether any of those is a retry. */
+  private boolean retriesWait;
 
   /** The attempts of this second that shortened a queue. */
   private int drained;
@@ -71,7 +78,9 @@ final class ServiceAdmission {
   private long refusedAt;
 
   /** {@code declaredRate} is the shard's share of the service's limit a second, or 0. */
-  ServiceAdmission(ServiceQueue calls, double declaredRate, double pace, long now) {
+  ServiceAdmission(
+      ServiceQueue calls, double declaredRate, boolean limited, double pace, long now) {
+    this.limited = limited;
     this.calls = calls;
     this.declaredRate = declaredRate;
     expectedRate = measuredRate = Math.max(pace, declaredRate);
@@ -149,54 +158,53 @@ final class ServiceAdmission {
     }
   }
 
-  /** Takes the largest value if no step's retry waits. */
-  void setRetryLeft(long millis) {
-    retryLeftMillis = millis;
+  void setNeed(double rate, boolean forRetries) {
+    neededRate = rate;
+    retriesWait = forRetries;
   }
 
   boolean retriesWait() {
-    return retryLeftMillis != Long.MAX_VALUE;
+    return retriesWait;
   }
 
   /** Whether held-back steps need most of what new calls leave, to meet their deadlines. */
-  boolean pressed(int inFlight) {
-    return hasBacklog() && !admits(Long.MAX_VALUE, inFlight, Place.RETURNING);
+  boolean pressed() {
+    return limited && needs(LEFT_OVER / 2);
+  }
+
+  private boolean needs(double partOfTheRate) {
+    return neededRate > partOfTheRate * expectedRate;
   }
 
   boolean hasBacklog() {
     return calls.waitedMillis(CallQueue.NEW) > ServicePace.HOLD_UP_MILLIS
         || heldWaitedMillis() > ServicePace.HOLD_UP_MILLIS
-        || retriesWait();
+        || retriesWait;
   }
 
   /**
-   * A backlog can have the whole rate, if new sagas are refused for its sake. So they are refused
-   * only once it needs most of that rate, and work is accepted into it on the hope of twice what is
-   * left over. Clients that come back are given half of it, or they would keep the backlog just
-   * long enough to have new sagas refused in their turn.
+   * The outlook judges by the node's pace. Where a window or a limit holds calls back instead, the
+   * shard's measured rate must do too. A backlog can have all of that if new sagas are refused for
+   * its sake, so work is accepted into it on the hope of twice what is left over.
    */
-  boolean admits(long deadlineMillis, int inFlight, Place place) {
+  boolean admits(long deadlineMillis, int inFlight, Place place, Outlook outlook) {
     // New calls go in order, at the whole rate. In a burst, all in flight may be about to end.
     double newWaited = Math.max(1, calls.waitedMillis(CallQueue.NEW));
     double newMillis =
         calls.size(CallQueue.NEW) / Math.max(expectedRate / 1000, inFlight / newWaited);
-    double held = size(CallQueue.HELD_STEPS) + Math.max(0, size(CallQueue.RETRIES) - inFlight);
-    double share =
-        switch (place) {
-          case FREE, AHEAD -> 1 - LEFT_OVER;
-          case BEHIND -> 2 * LEFT_OVER;
-          case RETURNING -> LEFT_OVER / 2;
-        };
-    double drainMillis = 1000 * held / (share * expectedRate);
-    double heldMillis = heldWaitedMillis() + drainMillis;
-    long forHeld =
-        switch (place) {
-          case FREE -> Long.MAX_VALUE;
-          case AHEAD -> heldDeadlineMillis;
-          case BEHIND, RETURNING -> Math.min(deadlineMillis, heldDeadlineMillis);
-        };
-    return newWaited + newMillis <= DEADLINE_SHARE * deadlineMillis
-        && heldMillis <= DEADLINE_SHARE * forHeld
-        && drainMillis <= DEADLINE_SHARE * retryLeftMillis;
+    if (newWaited + newMillis > DEADLINE_SHARE * deadlineMillis) {
+      return false;
+    }
+    int held = size(CallQueue.HELD_STEPS) + Math.max(0, size(CallQueue.RETRIES) - inFlight);
+    double heldMillis = heldWaitedMillis() + 1000 * held / (2 * LEFT_OVER * expectedRate);
+    long millis = (long) (DEADLINE_SHARE * deadlineMillis);
+    boolean drains = heldMillis <= DEADLINE_SHARE * Math.min(deadlineMillis, heldDeadlineMillis);
+    boolean leavesRoom = !outlook.needsNewCallsRoom() && !(limited && needs(1 - LEFT_OVER));
+    return switch (place) {
+      case AHEAD -> leavesRoom;
+      case AT_RISK -> leavesRoom && !outlook.isFull() && outlook.hasRoomBehind(held, millis);
+      case BEHIND -> drains && !outlook.isFull() && outlook.hasRoomBehind(held, millis);
+      case RETURNING -> (drains || !limited) && outlook.hasRoomBehind(held, millis);
+    };
   }
 }

@@ -61,9 +61,6 @@ final class ServiceQueue implements Row {
   /** The age from which a call is no longer repeated. */
   final long oldestKeyMillis;
 
-  /** Of the retries that this leader has queued. */
-  final RetryDeadlines retryDeadlines = new RetryDeadlines();
-
   private final Context context;
   private final Key key;
   private final Map<Integer, CallLine> lines = new LinkedHashMap<>();
@@ -350,6 +347,7 @@ final class ServiceQueue implements Row {
     CallLine line = lineFor(kind, call);
     Key row = keyOf(line, due, call.key());
     line.rows.add(row, call);
+    line.deadlines.joined(due);
     count(line, row, 1);
     return row;
   }
@@ -435,8 +433,21 @@ final class ServiceQueue implements Row {
   void take(Slot slot) {
     slot.taken = true;
     if (slot.row != null) {
-      lineOf(slot.row).rows.take(slot.row);
+      take(slot.row);
     }
+  }
+
+  void take(Key row) {
+    leave(row).rows.take(row);
+  }
+
+  /** Gives the line of a row that is about to wait in it no longer. */
+  private CallLine leave(Key row) {
+    CallLine line = lineOf(row);
+    if (!line.rows.isTaken(row)) {
+      line.deadlines.left(line.rows.due(row));
+    }
+    return line;
   }
 
   void remove(Slot slot) {
@@ -453,7 +464,7 @@ final class ServiceQueue implements Row {
   }
 
   void remove(Key row) {
-    CallLine line = lineOf(row);
+    CallLine line = leave(row);
     line.rows.remove(row);
     count(line, row, -1);
   }

@@ -4,6 +4,7 @@ import dev.skald.core.call.pacing.BodyBudget;
 import dev.skald.core.context.Context;
 import dev.skald.core.memory.Use;
 import dev.skald.core.pace.Backlog;
+import dev.skald.core.pace.Outlook;
 import dev.skald.core.pace.Pacer;
 import dev.skald.core.pace.ServicePace;
 import dev.skald.core.state.Key;
@@ -32,15 +33,9 @@ final class Throttle {
   /** The window of a scattered action's lines. Only memory bounds its new calls. */
   private static final int SCATTERED_WINDOW = 1024;
 
-  /** The part of an action's new calls in flight that its held-back ones may add at once. */
-  private static final double HELD_WIDTH = 0.25;
-
   private static final long PROBE_MILLIS = 100;
 
-  /** A retry is to begin so long before it must, for its commits and a slower answer. */
-  private static final long SPARE_MILLIS = 1000;
-
-  /** How often it looks for a backlog while no call is held back. */
+  /** How often it looks at its backlog. */
   private static final long REVIEW_MILLIS = 20;
 
   private static final CallQueue[] HELD = {
@@ -54,15 +49,12 @@ final class Throttle {
   /** Held-back calls get a turn after so many new ones, so that they never starve. */
   private static final int MOST_NEW_IN_A_ROW = 5;
 
-  /** While sagas are about to miss their deadlines, other held-back calls get few turns. */
-  private static final int MOST_STEPS_IN_A_ROW = 9;
-
   /** A call that may go now. */
   record Choice(Throttle throttle, CallQueue queue, Slot slot, Call call, Window window) {}
 
   final ServiceQueue calls;
 
-  /** Only for a service with declared limits. One in flight bounds no rate, so the pace stays. */
+  /** Only for a service with declared limits. They add to the pace, and never replace it. */
   final @Nullable Permits permits;
 
   final Pacer pacer;
@@ -75,6 +67,7 @@ final class Throttle {
 
   private final Context context;
   private final OldCalls old;
+  private final WaitingSteps steps;
   private final Map<String, Window> actionWindows = new LinkedHashMap<>();
   private final Map<String, Window> undoWindows = new LinkedHashMap<>();
   private final Map<CallLine, Window> heldWindows = new HashMap<>();
@@ -83,10 +76,7 @@ final class Throttle {
   private final Map<Integer, Window> scatteredWindows = new HashMap<>();
 
   private final List<CallQueue> heldTurns = new ArrayList<>(List.of(HELD));
-  private final List<CallQueue> stepTurns =
-      new ArrayList<>(List.of(CallQueue.RETRIES, CallQueue.HELD_STEPS, CallQueue.FAILING));
-  private final boolean declaresRate;
-  private final long probeMillis;
+  private final Window.Probes probes;
 
   /** About how many calls the last leader had in flight, and so how wide windows begin. */
   private final int inherited;
@@ -131,27 +121,27 @@ final class Throttle {
     int atOnce = model == null ? 0 : model.service().maxInFlight();
     permits = perSecond == 0 && atOnce == 0 ? null : new Permits(context, service);
     // Probes may use a tenth of the shard's share of a declared rate.
-    probeMillis =
+    long probeMillis =
         perSecond == 0
             ? PROBE_MILLIS
             : Math.clamp(
                 (long) (10_000 / (perSecond * context.shard.share())),
                 PROBE_MILLIS,
                 10 * PROBE_MILLIS);
+    // Those that hang keep their permits.
+    probes = new Window.Probes(probeMillis, atOnce == 0 ? ServicePace.HOLD_UP_MILLIS : 1000);
     long now = context.loop.millis();
     double share = context.shard.share();
-    declaresRate = perSecond > 0;
     pacer =
-        declaresRate
-            ? Pacer.idle(share, now)
-            : new Pacer(
-                context.env.paces().of(service, now),
-                calls.inheritedPace(),
-                context.time.idleMillis(),
-                share,
-                now);
+        new Pacer(
+            context.env.paces().of(service, now),
+            calls.inheritedPace(),
+            context.time.idleMillis(),
+            share,
+            now);
     old = new OldCalls(context, calls);
-    admission = new ServiceAdmission(calls, perSecond * share, pacer.pace(), now);
+    admission = new ServiceAdmission(calls, perSecond * share, permits != null, pacer.pace(), now);
+    steps = new WaitingSteps(context, calls, admission, pacer, this::windowOf);
   }
 
   String service() {
@@ -200,28 +190,22 @@ final class Throttle {
     if (windowOf(call).room(now) <= calls.size(CallQueue.NEW) && !scattered(call)) {
       unseen.add(call);
     }
-    if (lateMillis > 0 && !declaresRate) {
+    if (lateMillis > 0) {
       double pace = pacer.arrivedLate(lateMillis, now);
       if (!congested(now)) {
         admission.expectAtLeast(pace);
       }
-      holdBack(call, context.passed(), now);
+      holdBack(call, context.passed());
     } else if (arrived(call, age, now)) {
       calls.addNew(context.passed(), call);
     } else {
-      holdBack(call, context.passed(), now);
+      holdBack(call, context.passed());
     }
     return context.passed();
   }
 
-  /** With a slow service, the line's window would take too many round trips to grow by itself. */
-  private void holdBack(Call call, long due, long now) {
-    Key row = calls.add(CallQueue.heldBack(call), due, call);
-    old.joined(row);
-    Window usual = windowOf(call);
-    if (!usual.troubled(now)) {
-      windowOf(calls.lineOf(row)).widenTo((int) (HELD_WIDTH * usual.inFlight()));
-    }
+  private void holdBack(Call call, long due) {
+    old.joined(calls.add(CallQueue.heldBack(call), due, call));
   }
 
   /** Its row keeps its due time, and so may land in the middle of a backlog. */
@@ -275,36 +259,36 @@ final class Throttle {
     return known != null
         ? known
         : windows.computeIfAbsent(
-            call.action(), unused -> new Window(NEW_WINDOW, probeMillis).widenTo(inherited));
+            call.action(), unused -> new Window(NEW_WINDOW, probes).widenTo(inherited));
   }
 
   /** Whether a saga that starts now can expect its call to be made within that deadline. */
-  boolean admits(int saga, long deadlineMillis) {
-    if (!admission.hasBacklog()) {
+  boolean admits(@Nullable String action, int saga, long deadlineMillis) {
+    if (!admission.hasBacklog() && !pacer.outlook().pressed()) {
       return true;
     }
     long now = context.loop.millis();
-    ServiceAdmission.Place place;
-    if (wasRefused(saga)) {
-      place = ServiceAdmission.Place.RETURNING;
-    } else if (congested(now)
-        || pacer.overflows(calls.size(CallQueue.NEW) + 1)
-        || (permits != null && heldBackAt > now - 1000)) {
-      place = ServiceAdmission.Place.BEHIND;
-    } else if (permits != null || stepsAwaitPace(now)) {
-      place = ServiceAdmission.Place.AHEAD;
-    } else {
-      place = ServiceAdmission.Place.FREE;
+    boolean troubled = false;
+    boolean ailing = false;
+    for (Map.Entry<String, Window> entry : actionWindows.entrySet()) {
+      if (action == null || action.equals(entry.getKey())) {
+        troubled |= entry.getValue().troubled(now);
+        ailing |= entry.getValue().ailing(now);
+      }
     }
-    return admission.admits(deadlineMillis, inFlight, place);
+    ServiceAdmission.Place place;
+    if (troubled || (permits != null && heldBackAt > now - 1000)) {
+      place = ServiceAdmission.Place.BEHIND;
+    } else if (wasRefused(saga) || pacer.overflows(calls.size(CallQueue.NEW) + 1)) {
+      place = ServiceAdmission.Place.RETURNING;
+    } else {
+      place = ailing ? ServiceAdmission.Place.AT_RISK : ServiceAdmission.Place.AHEAD;
+    }
+    return admission.admits(deadlineMillis, inFlight, place, pacer.outlook());
   }
 
-  /** Whether a held-back step would go now, were it not for the pace. */
-  private boolean stepsAwaitPace(long now) {
-    return admission.retriesWait()
-        || (pacer.applies()
-            && calls.lines(CallQueue.HELD_STEPS).stream()
-                .anyMatch(line -> calls.firstDue(line) != null && windowOf(line).open(now)));
+  private boolean pressed() {
+    return pacer.outlook().pressed() || admission.pressed();
   }
 
   /** Calls that keep failing are no backlog, until their line has begun to succeed. */
@@ -361,7 +345,7 @@ final class Throttle {
     if (pacer.recovering()) {
       pacer.advance(now);
     }
-    if (now >= nextReview || calls.hasRowsToTry()) {
+    if (now >= nextReview) {
       nextReview = now + REVIEW_MILLIS;
       review(listener, now);
     }
@@ -373,44 +357,7 @@ final class Throttle {
     ToLongFunction<Call> millisLeft = step -> listener.deadline(step) - context.passed();
     admission.advance(now, pacer.pace(), step -> windowOf(step).troubled(now), millisLeft);
     old.review(now, step -> listener.isBeingUndone(step) ? 0 : millisLeft.applyAsLong(step));
-    admission.setRetryLeft(reviewRetries(now, millisLeft));
-  }
-
-  /**
-   * Gives the least time in which a step's retry must begin, of those that wait for the pace or a
-   * permit. A retry that waits for its window does not count, since refusing other sagas would not
-   * help it. One that is too late to save its saga joins the undos, where it holds up no step that
-   * is still in time.
-   */
-  private long reviewRetries(long now, ToLongFunction<Call> millisLeft) {
-    long least = Long.MAX_VALUE;
-    long waited = calls.waitedMillis(CallQueue.RETRIES);
-    calls.retryDeadlines.forget(context.passed() - waited, context.passed());
-    if ((!pacer.applies() && permits == null) || waited <= ServicePace.HOLD_UP_MILLIS) {
-      return least;
-    }
-    for (CallLine line : calls.lines(CallQueue.RETRIES)) {
-      for (Key row; (row = calls.firstDue(line)) != null; ) {
-        Call call = calls.get(row);
-        if (call.purpose() != Call.Purpose.STEP || !windowOf(line).open(now)) {
-          break;
-        }
-        long left = millisLeft.applyAsLong(call);
-        if (left > 0 || call.stats().mayBeDropped() || Outcomes.isListed(CallQueue.RETRIES, call)) {
-          long soonest = Math.min(left, calls.retryDeadlines.earliest() - context.passed());
-          long toBegin = Math.max(1, soonest - (long) windowOf(line).usualMillis() - SPARE_MILLIS);
-          least = left > 0 && admission.protects(line) ? Math.min(least, toBegin) : least;
-          break;
-        }
-        if (!context.hasRoom()) {
-          break;
-        }
-        long due = calls.due(row);
-        calls.remove(row);
-        calls.add(CallQueue.UNDOS, due, call);
-      }
-    }
-    return least;
+    steps.review(pacer.limitsHeld() || permits != null, millisLeft, now);
   }
 
   @Nullable Choice next(long now) {
@@ -425,10 +372,13 @@ final class Throttle {
     if (!heldMayGo || !calls.hasRowsToTry() || !pacer.hasRoomForHeld(now)) {
       return fresh;
     }
-    boolean stepsFirst = stepsInARow < MOST_STEPS_IN_A_ROW && admission.pressed(inFlight);
-    Choice held = stepsFirst ? firstOf(stepTurns, now) : null;
+    boolean stepsFirst = stepsInARow < Outlook.URGENT_TURNS && pressed();
+    Choice held = null;
+    for (int i = 0; stepsFirst && held == null && i < steps.urgent().size(); i++) {
+      held = firstOf(steps.urgent().get(i), now);
+    }
     stepsInARow = held == null ? 0 : stepsInARow + 1;
-    held = held != null ? held : firstOf(heldTurns, now);
+    held = held != null ? held : nextInTurn(now);
     return held != null ? held : fresh;
   }
 
@@ -467,32 +417,41 @@ final class Throttle {
       }
       heldBackAt = now;
       calls.remove(slot);
-      holdBack(call, due, now);
+      holdBack(call, due);
     }
     return null;
   }
 
   /** The queues of held-back calls take turns, as do the lines of each, so that none starves. */
-  private @Nullable Choice firstOf(List<CallQueue> queues, long now) {
-    for (int i = 0; i < queues.size(); i++) {
-      Collections.rotate(queues, -1);
-      CallQueue queue = queues.getLast();
-      List<CallLine> lines = calls.lines(queue);
+  private @Nullable Choice nextInTurn(long now) {
+    for (int i = 0; i < heldTurns.size(); i++) {
+      Collections.rotate(heldTurns, -1);
+      List<CallLine> lines = calls.lines(heldTurns.getLast());
       for (int at = 0; at < lines.size(); at++) {
-        CallLine line = lines.get(at);
-        Key first = calls.firstDue(line);
-        Key row =
-            first != null && windowOf(line).room(now) > 0 && mayRisk(queue, windowOf(line))
-                ? old.choose(line, first, () -> admission.pressed(inFlight), now)
-                : null;
-        if (row != null) {
+        Choice choice = firstOf(lines.get(at), now);
+        if (choice != null) {
           lines.add(lines.remove(at));
-          Slot slot = calls.slotOf(row);
-          return new Choice(this, queue, slot, calls.get(slot), windowOf(line));
+          return choice;
         }
       }
     }
     return null;
+  }
+
+  private @Nullable Choice firstOf(CallLine line, long now) {
+    CallQueue queue = CallLine.queueOf(line.id);
+    Key first = calls.firstDue(line);
+    if (first == null || windowOf(line).room(now) == 0 || !mayRisk(queue, windowOf(line))) {
+      return null;
+    }
+    // A probe is no background work, and would keep an idle host's pace for that from being
+    // renewed.
+    Key row = windowOf(line).closed() ? first : old.choose(line, first, this::pressed, now);
+    if (row == null) {
+      return null;
+    }
+    Slot slot = calls.slotOf(row);
+    return new Choice(this, queue, slot, calls.get(slot), windowOf(line));
   }
 
   private boolean mayRisk(CallQueue queue, Window window) {
@@ -504,8 +463,7 @@ final class Throttle {
       return scatteredWindows.computeIfAbsent(line.id, unused -> Window.fixedAt(SCATTERED_WINDOW));
     }
     return heldWindows.computeIfAbsent(
-        line,
-        unused -> new Window(HELD_WINDOW, probeMillis).widenTo(inherited).expect(inheritedMillis));
+        line, unused -> new Window(HELD_WINDOW, probes).widenTo(inherited).expect(inheritedMillis));
   }
 
   /**
@@ -548,7 +506,9 @@ final class Throttle {
     newInARow = from == CallQueue.NEW ? Math.min(MOST_NEW_IN_A_ROW, newInARow + 1) : 0;
     pacer.marked(flight.markedAt);
     if (from != CallQueue.NEW) {
-      pacer.heldWent(flight.untried ? 0 : flight.window.failingShare());
+      flight.window.follow(windowOf(flight.call()), !flight.untried);
+      flight.risk = flight.untried ? 0 : flight.window.failingShare();
+      pacer.heldWent(flight.risk);
     }
     if (permits != null) {
       permits.use(flight);
@@ -562,8 +522,8 @@ final class Throttle {
   void ended(InFlightCall flight, Ending ending, long now) {
     inFlight--;
     lastAction = flight.call().action();
-    if (!flight.untried && !(ending instanceof Ending.Failed)) {
-      pacer.retryAnswered(flight.window.failingShare());
+    if (!flight.untried) {
+      pacer.retryEnded(flight.risk, ending instanceof Ending.Failed);
     }
     flight.window.ended(flight.markedAt, now, flight.weight, ending);
     bodies.addRecord(-flight.weight);
@@ -583,8 +543,10 @@ final class Throttle {
     int overdue = 0;
     boolean full = refused && admission.retriesWait();
     for (Window window : actionWindows.values()) {
-      overdue = Math.max(overdue, window.overdue(now));
-      full |= refused ? window.troubled(now) : window.congested(now);
+      overdue = Math.max(overdue, window.hanging(now));
+      // One that has closed with nothing in flight may only be of an action that is no longer used.
+      boolean inUse = refused || window.hanging(now) > 0;
+      full |= inUse ? window.troubled(now) : window.congested(now);
     }
     pacer.tick(silenceMillis, overdue, full, backlog(now), now);
     calls.savePace(pacer.state(now));

@@ -1,6 +1,7 @@
 package dev.skald.core.call;
 
 import dev.skald.core.pace.ServicePace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the calls of one kind that a shard has in flight to a service, as TCP's congestion window
@@ -33,43 +34,73 @@ final class Window {
 
   private static final int SAMPLES_AVERAGED = 32;
 
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** A closed window lets a call through so often, and so much later for each that hangs. */
+  record Probes(long everyMillis, long laterMillis) {}
+
   private final int initial;
-  private final long probeMillis;
+  private final Probes probes;
   private double limit;
 
   /** Whether its calls go to many {@link Addresses}, so that it takes no notice of their fate. */
   private boolean fixed;
 
+  // See follow.
+  private @Nullable Window lender;
+  private boolean holdsRetries;
+
   private int inFlight;
   private long bytes;
   private long sumOfStarts;
   private long lastStart;
-  private long lastSample;
+  private long lastSample = NEVER;
+  private long lastPrompt = NEVER;
+  private long lastFailure = NEVER;
+
+  /** The calls that began by this time have been written off. */
+  private long writtenOffAt = NEVER;
+
+  private int writtenOff;
+
   private int samples;
   private double usualMillis = FIRST_USUAL_MILLIS;
 
   /** A bit for each of the latest attempts, which is set if it failed. */
   private int failures;
 
-  /** While it is closed, it lets a call through every {@code probeMillis}. */
-  Window(int initial, long probeMillis) {
-    this.probeMillis = probeMillis;
+  /** The same, for those that were slow. */
+  private int slow;
+
+  Window(int initial, Probes probes) {
+    this.probes = probes;
     this.initial = initial;
     limit = initial;
   }
 
   static Window fixedAt(int calls) {
-    Window window = new Window(calls, 0);
+    Window window = new Window(calls, new Probes(0, 0));
     window.fixed = true;
     return window;
   }
 
-  /** Widens it to what the service is known to take, unless its own calls have lately failed. */
+  /** Widens it to what the service is known to take. */
   Window widenTo(int calls) {
-    if (failures == 0) {
-      limit = Math.max(limit, calls);
-    }
+    limit = Math.max(limit, calls);
     return this;
+  }
+
+  /**
+   * Makes a line's window follow the one for its action's new calls, or a slow service would keep
+   * it far too narrow. Retries may add half of that one's width, and others a quarter of its calls.
+   */
+  void follow(Window newCalls, boolean retries) {
+    lender = newCalls.fixed || fixed ? null : newCalls;
+    holdsRetries = retries;
+  }
+
+  private double lent() {
+    return lender == null ? 0 : holdsRetries ? lender.limit / 2 : lender.inFlight / 4.0;
   }
 
   /** Until a call has ended, they are thought to take at least this long. */
@@ -91,11 +122,26 @@ final class Window {
     if (bytes >= MOST_BYTES) {
       return 0;
     }
+    int width = (int) (limit + lent() * Math.min(1, limit / initial));
+    if (limit >= 1 && inFlight >= width && overdue(now) > 0 && isSlow(now - lastSample)) {
+      writeOff();
+    }
     if (limit >= 1) {
-      return Math.max(0, (int) limit - inFlight);
+      return Math.max(0, width - inFlight);
     }
     // Probes that hang must neither pile up nor hide a recovery until they time out.
-    return now - lastStart >= probeMillis + 1000L * inFlight ? 1 : 0;
+    return now - lastStart >= probes.everyMillis + probes.laterMillis * inFlight ? 1 : 0;
+  }
+
+  /**
+   * It is full, and the service has fallen silent. Calls that hang would keep it full until they
+   * time out, and then close it, long after the service had recovered. So it closes now, as TCP's
+   * does at a time-out, and forgets them.
+   */
+  private void writeOff() {
+    writtenOffAt = lastStart;
+    writtenOff += inFlight;
+    limit = sumOfStarts = inFlight = 0;
   }
 
   /** Whether it is full because the service has been failing, or is slower than usual. */
@@ -104,7 +150,7 @@ final class Window {
   }
 
   /** The calls in flight, if on average they have taken much longer than usual, or else 0. */
-  int overdue(long now) {
+  private int overdue(long now) {
     return !fixed && inFlight > 0 && isSlow(now - sumOfStarts / inFlight) ? inFlight : 0;
   }
 
@@ -120,7 +166,25 @@ final class Window {
 
   /** Whether its calls are answered as promptly as usual, and seldom fail. */
   boolean sound(long now) {
-    return overdue(now) == 0 && failingShare() < 1 / (1 + OVERLOAD_COST);
+    return hanging(now) == writtenOff && !failsOften();
+  }
+
+  private boolean failsOften() {
+    return failingShare() >= 1 / (1 + OVERLOAD_COST);
+  }
+
+  /** Whether a call that began now may well fail. Old failures do not show it. */
+  boolean ailing(long now) {
+    return failsOften() && now - lastFailure < 1000;
+  }
+
+  /**
+   * The calls in flight if the service has become slow, and any that were written off. A few that
+   * hang among prompt answers make the rest seem overdue, but are only the service's tail.
+   */
+  int hanging(long now) {
+    boolean mostlyPrompt = 2 * Integer.bitCount(slow) < Integer.SIZE && !isSlow(now - lastPrompt);
+    return (mostlyPrompt ? 0 : overdue(now)) + writtenOff;
   }
 
   boolean troubled(long now) {
@@ -152,11 +216,23 @@ final class Window {
   }
 
   void ended(long began, long now, int weight, Ending ending) {
+    bytes -= BYTES_PER_CALL + weight;
+    if (began <= writtenOffAt) {
+      writtenOff--;
+      if (!(ending instanceof Ending.Failed)) {
+        limit++;
+        learn(now - began, now);
+      }
+      return;
+    }
     failures <<= 1;
+    slow = slow << 1 | (isSlow(now - began) ? 1 : 0);
+    lastPrompt = isSlow(now - began) ? lastPrompt : now;
     if (fixed) {
       failures = 0;
     } else if (ending instanceof Ending.Failed failed) {
       failures |= 1;
+      lastFailure = now;
       narrow(failed.cause() == Ending.Cause.OVERLOAD ? OVERLOAD_COST : FAILURE_COST);
     } else {
       if (limit < initial || (limit < HEADROOM * inFlight && !isSlow(now - began))) {
@@ -164,12 +240,15 @@ final class Window {
       } else if (limit > initial) {
         limit = Math.max(initial, limit - 1.0 / HEADROOM);
       }
+      // New calls may all be refused for the backlog's sake, and so never find the service well.
+      if (lender != null && lender.closed() && !lender.isSlow(now - began)) {
+        lender.limit = 1;
+      }
       learn(now - began, now);
     }
     if (--inFlight < 0) {
       throw new IllegalStateException("More calls have ended than began");
     }
-    bytes -= BYTES_PER_CALL + weight;
     sumOfStarts -= began;
   }
 

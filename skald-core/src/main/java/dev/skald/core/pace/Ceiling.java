@@ -80,8 +80,16 @@ final class Ceiling {
   }
 
   boolean hasRoomForHeld() {
-    double leftForNew = Math.max((PEAK - PACE) / 2 * perSecond, 2 * chance());
-    return debt <= burst() && hasRoom(burst() / 2, PEAK * perSecond - leftForNew);
+    return debt <= burst() && hasRoom(burst() / 2, mostWithHeld());
+  }
+
+  /** Calls a second, of all kinds together, while held-back ones take all that they may. */
+  double paceWithHeld() {
+    return Math.min(pace(), mostWithHeld());
+  }
+
+  private double mostWithHeld() {
+    return PEAK * perSecond - Math.max((PEAK - PACE) / 2 * perSecond, 2 * chance());
   }
 
   /** How many new calls come together by chance. At a low rate that is more than a burst. */

@@ -45,6 +45,7 @@ public final class Pacer {
   // As of the last tick.
   private double ownRate;
   private double ownPace;
+  private Outlook outlook = Outlook.CLEAR;
 
   /**
    * Joins the pace, until it is closed.
@@ -67,13 +68,6 @@ public final class Pacer {
     }
   }
 
-  /** For a service that declares its own ceiling, as a rate. It never learns one. */
-  public static Pacer idle(double share, long now) {
-    Pacer pacer = new Pacer(new ServicePace(0, now), State.NONE, 0, share, now);
-    pacer.close();
-    return pacer;
-  }
-
   public void close() {
     synchronized (pace) {
       pace.ceiling.forget(marked - marks + launches);
@@ -93,6 +87,10 @@ public final class Pacer {
     return pace.applies();
   }
 
+  public boolean limitsHeld() {
+    return pace.limitsHeld();
+  }
+
   public boolean recovering() {
     return pace.recovering();
   }
@@ -103,7 +101,20 @@ public final class Pacer {
         ownPace, Math.max(LEAST_EXPECTED, member.share * ServicePace.LEAST_FOR_THE_CLUSTER));
   }
 
+  public Outlook outlook() {
+    return outlook;
+  }
+
+  /** See {@link Outlook}. They must not change afterwards. */
+  public void setDeadlines(Deadlines ready, Deadlines troubled) {
+    synchronized (pace) {
+      member.ready = ready;
+      member.troubled = troubled;
+    }
+  }
+
   private void measure() {
+    outlook = pace.outlook();
     ownRate = member.normal.perSecond();
     ownPace = ownRate == 0 ? 0 : pace.ceiling.pace() * ownRate / pace.normal();
   }
@@ -170,15 +181,15 @@ public final class Pacer {
   /** The call that was just marked had been held back, and has that chance of failing again. */
   public void heldWent(double chance) {
     synchronized (pace) {
-      member.turns++;
+      pace.tookTurn(member);
       pace.failures = Math.max(-1, pace.failures - chance);
     }
   }
 
-  /** A retry that had that chance of failing has not failed. */
-  public void retryAnswered(double chance) {
+  /** Settles the charge for a retry that had that chance of failing. */
+  public void retryEnded(double chance, boolean failed) {
     synchronized (pace) {
-      pace.failures += chance;
+      pace.failures += chance - (failed ? 1 : 0);
     }
   }
 

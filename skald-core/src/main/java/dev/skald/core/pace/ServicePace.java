@@ -67,6 +67,9 @@ public final class ServicePace {
   /** Its pace then grows by this factor in each second in which the service is sound. */
   private static final double SPEED_UP = 1.25;
 
+  /** How often it adds up its members' deadlines. */
+  private static final long PLAN_MILLIS = 50;
+
   /** One shard's part. The pace's lock guards it. */
   static final class Member {
     final double share;
@@ -78,6 +81,10 @@ public final class ServicePace {
     long silenceMillis;
 
     Backlog backlog = Backlog.NONE;
+
+    // See Outlook.
+    Deadlines ready = new Deadlines();
+    Deadlines troubled = new Deadlines();
 
     /** How many of its held-back calls have gone. */
     long turns;
@@ -106,6 +113,7 @@ public final class ServicePace {
   private double burstRate;
 
   private final Origins origins = new Origins();
+  private Absence absence;
 
   /** The rate at which this second's late calls arose. */
   private double lateRate;
@@ -113,7 +121,7 @@ public final class ServicePace {
   private int lateCalls;
 
   /** Whether late calls have just come or may still wait. */
-  private boolean anyLate;
+  private volatile boolean anyLate;
 
   /** Whether those came in a bunch, after another service's outage. */
   private boolean lateAfterOutage;
@@ -157,11 +165,15 @@ public final class ServicePace {
 
   private long advancedAt;
 
+  private long plannedAt;
+  private Outlook outlook = Outlook.CLEAR;
+
   ServicePace(double phase, long now) {
     this.phase = phase;
     ceiling = new Ceiling(now);
+    absence = new Absence(now);
     secondEnd = now + 1000;
-    advancedAt = now;
+    advancedAt = plannedAt = now;
   }
 
   boolean applies() {
@@ -175,6 +187,7 @@ public final class ServicePace {
 
   /** Counts a call that comes so much later than it would have. */
   void late(Member member, long millis, long now) {
+    absence.called(now);
     member.lateCalls++;
     lateRate =
         Math.max(lateRate, origins.add(Math.floorDiv(now - millis - secondsOffset(), 1000), 1));
@@ -214,6 +227,7 @@ public final class ServicePace {
   }
 
   void join(Member member, long now) {
+    absence = members.isEmpty() ? new Absence(now) : absence;
     secondEnd = members.isEmpty() ? now + 1000 : secondEnd;
     burstRate = members.isEmpty() ? 0 : burstRate * (1 + member.share / share);
     members.add(member);
@@ -250,6 +264,7 @@ public final class ServicePace {
     double base = Math.max(rate, burstRate);
     boolean wide =
         afterOutage
+            || absence.isOutage()
             || (lateAfterOutage && !recovering)
             || ((refusing || refused) && normal < share * SMALL);
     double most = base * (wide ? CEILING_AFTER_OUTAGE : CEILING);
@@ -258,14 +273,20 @@ public final class ServicePace {
     long passed = Math.max(0, now - advancedAt);
     failures = Math.min(failures + perMilli * passed, perMilli * HOLD_UP_MILLIS);
     advancedAt += passed;
+    if (demanded > 0) {
+      absence.called(now);
+    }
     demand += demanded;
     demandSinceFault += demanded;
     expectedSinceFault += usual() * passed / 1000;
     if (recovering && demanded > 0 && now >= firmUntil) {
       // No fault explains more calls than it kept away, give or take three standard deviations.
       if (demandSinceFault > BURST * expectedSinceFault + 3 * Math.sqrt(expectedSinceFault)) {
-        burstRate = usual() * demandSinceFault / Math.max(1, expectedSinceFault);
-        recovering = afterOutage = false;
+        burstRate =
+            absence.isOutage()
+                ? absence.rateSince(demandSinceFault, now)
+                : usual() * demandSinceFault / Math.max(1, expectedSinceFault);
+        endRecovery();
       }
     }
   }
@@ -278,6 +299,29 @@ public final class ServicePace {
   boolean isTurnOf(Member member) {
     return ceiling.isFull()
         || member.turns <= leastTurns(member) + 1 + ceiling.burst() / members.size();
+  }
+
+  /** While deadlines press, a shard whose calls have longer than another's gets few turns. */
+  void tookTurn(Member member) {
+    member.turns += outlook.yields(member.ready) ? Outlook.URGENT_TURNS : 1;
+  }
+
+  Outlook outlook() {
+    return outlook;
+  }
+
+  private void plan(long now) {
+    plannedAt = now;
+    advance(0, 0, 0, now);
+    Deadlines ready = new Deadlines();
+    Deadlines all = new Deadlines();
+    for (Member member : members) {
+      ready.addAll(member.ready);
+      all.addAll(member.troubled);
+    }
+    all.addAll(ready);
+    double spare = Math.max(LOWEST_CEILING, ceiling.paceWithHeld() - usual());
+    outlook = applies ? new Outlook(ready, all, spare, outlook.needsNewCallsRoom()) : Outlook.CLEAR;
   }
 
   void setBacklog(Member member, Backlog backlog) {
@@ -350,17 +394,48 @@ public final class ServicePace {
     for (Member member : members) {
       backlog |= member.backlog.waits();
     }
+    // With a fault or a backlog, it is those that keep calls away.
+    if (applies && absence.shows(normal, now) && (absence.isOutage() || !recovering) && isClear()) {
+      awaitClients(now);
+    }
     disturbed |= recovering || refusing;
     if (now >= secondEnd) {
       endSecond(backlog, now);
+    }
+    if (now >= plannedAt + PLAN_MILLIS) {
+      plan(now);
     }
     // Among few calls, some wait by chance alone.
     faultsBacklog =
         backlog && normal >= Ceiling.FEW && now < endsAt + (faultsBacklog ? LONGEST_MILLIS : 0);
     backlogAt = faultsBacklog ? now : backlogAt;
     if (recovering && (now >= end() || !applies)) {
-      recovering = afterOutage = false;
+      endRecovery();
     }
+  }
+
+  private void endRecovery() {
+    recovering = afterOutage = false;
+    absence.end();
+  }
+
+  /** An absence is a fault, but only a guess, so it never holds more calls than went missing. */
+  private void awaitClients(long now) {
+    boolean awaited = absence.millis() > 0;
+    disturbed |= absence.await(AWAY_MILLIS, now);
+    if (absence.isOutage()) {
+      fault(absence.millis(), false, now);
+    } else if (awaited && absence.millis() == 0) {
+      members.forEach(member -> member.normal.forget());
+      addUp();
+    }
+  }
+
+  private boolean isClear() {
+    return !(afterOutage || serviceSlow || serviceFull || refusing || anyLate)
+        && members.stream()
+            .allMatch(
+                member -> member.backlog.calls() == 0 && member.silenceMillis <= HOLD_UP_MILLIS);
   }
 
   private void endSecond(boolean backlog, long now) {
@@ -383,7 +458,8 @@ public final class ServicePace {
       silence = Math.max(silence, member.silenceMillis);
       sound |= member.backlog.sound();
     }
-    outgrown = limitsHeld() && behind > 0 && (outgrown || behind > usual() * age / 1000);
+    double explaining = anyLate ? usual() : Math.max(normal, rate);
+    outgrown = limitsHeld() && behind > 0 && (outgrown || behind > explaining * age / 1000);
     if (outgrown) {
       burstRate = Math.max(rate, burstRate) * (sound && !serviceSlow ? SPEED_UP : 1);
     }

@@ -10,6 +10,7 @@ import dev.skald.api.Result;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.UserCode;
+import dev.skald.model.catalog.ActionModel;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.model.catalog.SagaModel;
@@ -25,8 +26,12 @@ final class Forecaster {
     @Nullable Branch of(SagaModel model, int step);
   }
 
-  /** A piece of work to come, and the least of the time limits that it will be under. */
-  record Need(Branch work, long limitMillis) {}
+  /**
+   * A piece of work to come, and the least of the time limits that it will be under.
+   *
+   * @param action null unless the work is known to be a call to that action
+   */
+  record Need(Branch work, @Nullable String action, long limitMillis) {}
 
   private final TurnContext context;
   private final Catalog catalog;
@@ -78,24 +83,26 @@ final class Forecaster {
             addNeeds(catalog.childOf(model, step), first.input(), childId, limit, unknown, needs);
             break;
           }
-          needs.add(new Need(branchFor(step, entry.stage(), work), limit));
+          needs.add(needFor(step, entry.stage(), work, limit));
         }
       } catch (RuntimeException notYetKnown) {
         Optional.ofNullable(unknown.of(model, step))
             .filter(usual -> usual.kind != Branch.Kind.CHILDREN)
-            .ifPresent(usual -> needs.add(new Need(usual, limit)));
+            .ifPresent(usual -> needs.add(new Need(usual, null, limit)));
       }
     }
   }
 
-  private Branch branchFor(int step, int stage, Object work) {
+  private Need needFor(int step, int stage, Object work, long limit) {
     FinalWork.OnObject<?> addressed = Planner.addressed(work);
     if (addressed != null) {
       String type = catalog.handlerOf(addressed.message()).owner();
-      return new Branch(step, stage, Branch.Kind.OBJECT, catalog.address(type, addressed.key()));
+      Address target = catalog.address(type, addressed.key());
+      return new Need(new Branch(step, stage, Branch.Kind.OBJECT, target), null, limit);
     }
-    String service = catalog.actionOf((Action<?, ?>) work).service();
-    return new Branch(step, stage, Branch.Kind.CALL, new Address(service, ""));
+    ActionModel action = catalog.actionOf((Action<?, ?>) work);
+    Address service = new Address(action.service(), "");
+    return new Need(new Branch(step, stage, Branch.Kind.CALL, service), action.name(), limit);
   }
 
   /** The progress of a saga that has not begun. */

@@ -67,7 +67,7 @@ final class SagaAdmission {
       }
       Object name = call ? to.type() : outbox.shardOf(to);
       if (call
-          ? calls.admits(to.type(), saga.address.hash(), next.limitMillis())
+          ? calls.admits(to.type(), next.action(), saga.address.hash(), next.limitMillis())
           : !outbox.congested(to, Lane.STEPS, false)) {
         withRoom.add(name);
       } else if (spared.add(name) && !bottlenecks.spares(name, share, now)) {

@@ -107,6 +107,10 @@ public final class DueQueue {
     return taken.contains(key);
   }
 
+  public int takenCount() {
+    return taken.size();
+  }
+
   public void remove(Key key) {
     rows.deleteSettled(key);
     if (taken.isEmpty() || !taken.remove(key)) {

@@ -148,7 +148,7 @@ public class SagaEngineTest {
     }
 
     @Override
-    public boolean admits(String service, int saga, long deadlineMillis) {
+    public boolean admits(String service, @Nullable String action, int saga, long deadlineMillis) {
       return !behind;
     }
 

@@ -1,0 +1,17 @@
+# An abandoned read kept its permit
+
+**Found** by reading, while [abandoned reads' threads](hung-refunds-delay-new-charges.md) were mended.
+
+**How it showed.** Sales read a history that they can do without after 1 s, and then charge at the same service, which allows 60 calls at once. When the reads hung, each kept its permit for its time-out of 10 s. They took all 60, and sales were undone.
+
+**Cause.** An attempt's time-out came only from its policy, however soon its saga would go on without it.
+
+**Fix.** A read's attempt times out a quarter of a second after its step's limit or its saga's deadline, if that is sooner. Its request is closed, or its thread interrupted, as at any time-out.
+That end does not count as an overloaded service, which may be answering as promptly as it ever does.
+
+**Not built.** Cancelling the request when the saga gives up would also cover a cancelled saga, but needs a hook on every request. Such a read keeps its permit no longer than it would have anyway.
+Releasing the permit without closing the request would break the limit.
+
+**Cost.** A look-up of the saga's deadline for each read. Over HTTP/1.1, a read that is cut short costs its connection.
+
+**Test.** `OptionalReadsTest.readsThatHangGiveUpTheirPermitsWithTheirSagas`.
