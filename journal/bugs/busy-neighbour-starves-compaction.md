@@ -16,6 +16,8 @@
 
 The idle class was [chosen](../background-work.md) because the kernel otherwise queued loops behind each other. Busy loops have since got [a core each](../a-core-for-each-loop.md).
 
+**Cost.** One node on one core took 100 batches a second of twelve pages of 11 KB, and we switched the class every 3 s, fifteen times each way. The median wait went from 5.5 to 5.8 ms, and the p99 from 16.9 to 20.9 ms. Compaction took 3% of the core when idle and 5% as batch work, so some of that is work that the idle class had put off. The merge of 43 million objects was not timed again.
+
 The node's other background work has a floor already: the optimising compiler and the training run at nice 8, and copies and old calls have [one in `Pace`](../yielding.md).
 
 **Test.** `CompactionThreadsTest`, and `checks/finds/busy-neighbour-starves-compaction`.
