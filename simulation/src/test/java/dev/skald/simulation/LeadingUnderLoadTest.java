@@ -145,12 +145,29 @@ class LeadingUnderLoadTest {
   }
 
   @Test
-  void aColdNodeRelievesOnlyALeaderThatCarriesASecondNodesWork() {
+  void aColdNodeTakesItsShardsBackFromSurvivorsThatAreCongested() {
     Stage.play(
         new Layout(3, 1, 6, SETTINGS),
         1,
         stage -> {
           load(stage, 6, 0.36);
+          Node cold = stage.cluster.node(1);
+          cold.crash();
+          stage.time.runFor(3000);
+          cold.start();
+          cold.host().rejoinPacer().setCold(true);
+
+          assertThat(stage.time.runUntil(() -> leading(cold) == 2, 15_000)).isTrue();
+        });
+  }
+
+  @Test
+  void aColdNodeRelievesOnlyALeaderThatIsCongested() {
+    Stage.play(
+        new Layout(3, 1, 6, SETTINGS),
+        1,
+        stage -> {
+          load(stage, 6, 0.3);
           Node cold = stage.cluster.node(1);
           cold.crash();
           stage.time.runFor(3000);

@@ -133,7 +133,8 @@ final class LeaderPlacement {
     }
     if (replica.behind()) {
       env.claims().behind(now);
-    } else if (env.rejoinPacer().cold() && !isNeededCold()) {
+    } else if (env.rejoinPacer().cold() && offer.need() != HandOverOffer.Need.CONGESTED) {
+      // Cold code is slow, but no slower than a leader that can't keep up.
       preparing = false;
       // Among cold nodes, a loop that led two shards would hold everyone up.
       if (spec.nodes().getFirst() == env.node() && !hasLed && !replica.wouldRatherFollow()) {
@@ -153,12 +154,6 @@ final class LeaderPlacement {
       preparing = true;
       checkpoints.hurry();
     }
-  }
-
-  /** Whether the leader can't keep up, and stands in for a second node besides this one. */
-  private boolean isNeededCold() {
-    return offer.need() == HandOverOffer.Need.CONGESTED
-        && offer.standingIn() > 1.25 * hashes(shard -> shard.nodes().getFirst() == env.node());
   }
 
   private @Nullable Reason reasonToClaim(ShardSpec spec, int leader, LoopLoad own) {
