@@ -22,6 +22,7 @@ With events of 5 ms and three shards, a second Java client's calls to idle objec
 | Let small groups pass a long one within the queue | The long one still counts as the queue's delay, so newcomers are refused at the door. |
 | Send every batch to the other queue | A client's short batch would overtake its long one at any load, and be refused for being out of order. |
 | Move every token's batches | It was our first fix. Another token's quick batches then waited behind the long one. |
+| Also look for heavy objects in the other queue | It hid a loop's congestion when each shard had one busy object, so nobody relieved it. `SlowHostTest` showed that. |
 | Give each group a slice in turn | Every waiting batch would begin, and one that has begun can't be refused. |
 
 **What is left.** Two tokens with long batches share one queue, in order of arrival. A long batch of starts still holds the queue of starts.

@@ -127,20 +127,15 @@ final class Admission {
     } else if (!heavyCalls.crowded() && heavyCalls.size() == 0) {
       heavySenders.clear();
     }
-    boolean found = findHeavyObject(calls);
-    found |= findHeavyObject(heavyCalls);
-    if (found || heavyCalls.hasWork()) {
+    Address heaviest = calls.takeHeaviest();
+    if ((heaviest != null && heavy.size() < MAX_HEAVY_OBJECTS && heavy.add(heaviest))
+        || heavyCalls.hasWork()) {
       heavyWaitedAt = now;
     } else if (!heavy.isEmpty() && now - heavyWaitedAt > Congestion.LIMIT_MILLIS) {
       heavy.clear();
     }
     all.forEach(queue -> queue.tick(now));
     charge();
-  }
-
-  private boolean findHeavyObject(RequestQueue queue) {
-    Address heaviest = queue.takeHeaviest();
-    return heaviest != null && heavy.size() < MAX_HEAVY_OBJECTS && heavy.add(heaviest);
   }
 
   int size() {
