@@ -10,7 +10,7 @@ import java.util.Set;
  * so many of them crowd other work little more than one does. A new leader learns of each at its
  * next report.
  *
- * <p>A step that has time to spare gets a narrower window while its host is congested. More
+ * <p>A step that has time to spare gets a narrower window while its host has no room. More
  * children would then only lengthen the queues, on which others' starts are refused. See
  * journal/child-sagas.md.
  */
@@ -46,7 +46,7 @@ final class ChildWindow {
   }
 
   void tick(Load load) {
-    double next = load.congested() ? KEPT_EACH_TICK * narrowPlaces : narrowPlaces + 1;
+    double next = load.hasRoom() ? narrowPlaces + 1 : KEPT_EACH_TICK * narrowPlaces;
     narrowPlaces = Math.clamp(next, FEWEST_PLACES, PLACES);
   }
 }
