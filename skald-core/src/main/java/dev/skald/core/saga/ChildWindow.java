@@ -10,8 +10,8 @@ import java.util.Set;
  * so many of them crowd other work little more than one does. A new leader learns of each at its
  * next report.
  *
- * <p>A step that has time to spare gets a narrower window while its host has no room. More
- * children would then only lengthen the queues, on which others' starts are refused. See
+ * <p>A step that has time to spare gets a narrower window while its host has no room. More children
+ * would then only lengthen the queues, on which others' starts are refused. See
  * journal/child-sagas.md.
  */
 final class ChildWindow {
