@@ -35,3 +35,48 @@ This is one run of 84efea080 at 42,000 a second, on a shared AMD EPYC virtual ma
 
 **The machines compute, and don't wait.** The loops were blocked in the kernel for 1% of their time. Neither the log's segments nor the heap showed any trend: pauses stayed at 7 to 16 ms, every 1.5 s.
 What five minutes add is compaction, from the 100th second on. All 27 stores reach their 32 runs together.
+
+## On a quiet machine
+
+Two runs had 50 s of warm-up, since a cluster that falls behind while it is cold takes minutes to catch up at such rates. The machine waited under 5 s for its host in each.
+
+| for 20 s, from | 48,000 a second, compaction in the idle class | | | 46,000, and 49,000 from 120 s | | |
+| --- | --- | --- | --- | --- | --- | --- |
+| | p99, ms | compaction, cores | a write, ms | p99 of each half, ms | compaction, cores | a write, ms |
+| 0 s | 1,350 | 0 | 0.2 | 640; 349 | 0 | 0.6 |
+| 20 s | 264 | 0 | 0.1 | 59; 58 | 0 | 0.1 |
+| 40 s | 176 | 0.07 | 0.1 | 61; 60 | 0.04 | 0.1 |
+| 60 s | 165 | 0.43 | 0.1 | 60; 97 | 0.59 | 0.1 |
+| 80 s | 6,373 | 1.04 | 0.5 | 1,108; 7,995 | 1.04 | 0.3 |
+| 100 s | 4,415 | 0.67 | 0.2 | 5,153; 5,018 | 1.47 | 0.9 |
+| 120 s | 10,011 | 1.21 | 1.3 | 1,846; 92 | 0 | 0.2 |
+| 140 s | 9,265 | 0.37 | 0.9 | 57; 2,497 | 0.19 | 0.3 |
+
+The second run also changed its compaction's class, and [how checkpoints share the cores](#what-gained-nothing), every 10 s. Both fell behind when compaction passed a core, and the disk's writes slowed with it.
+Yet compaction needs only about half a core on average. In the second run it took 1.5, and then none.
+
+## A flat pace
+
+`CompactionPace` doubled for every four runs that the worst store was behind. But a store's runs don't fall until its turn has come and its compaction has ended. All come due together, so the pace went on doubling until the last had done.
+
+| option | verdict |
+| --- | --- |
+| Double more slowly | By arithmetic, the peak is still 2.4 to 3 times the need, since any curve that starts under the need must end far over it. |
+| Start some stores early | It would bring compaction into the first minute, where the whole peak has no CPU for it. |
+| Start all at 24 runs | Rows are then rewritten [more often](cheap-rows-and-stores.md#compaction), for ever. |
+| **Go as fast as checkpoints add rows, and faster only in spare time** | Chosen. An idle node has the old curve. |
+
+A compaction writes about three quarters of what it reads, so that pace gains on the backlog. The stores then take turns, and stay apart afterwards.
+
+**The price** is that the last store of a full node reaches about 64 runs before its first turn, where it reached about 46. A read that misses the caches asks each of them.
+From 64 the pace doubles for every two runs, whatever the load, and checkpoints now wait at 80 and not at 64. We have not timed a full node with far more data than memory, whose later merges would keep it near 64.
+
+## What gained nothing
+
+| tried | result |
+| --- | --- |
+| A builder of checkpoints on every core, each yielding more often, so that no loop loses much (afc73ace8) | Switched every 10 s at 46,000 a second, the p99 was 59 and 60 ms as it is, and 58, 61 and 60 with it. Removed. |
+| A long time slice for compaction, so that a loop which wakes takes its core | In a model of two threads on one core, a piece of 0.45 ms took 1.3 ms on average, against 1.1 and 1.3 in the plain batch class. Not built. |
+| Sorting a checkpoint's keys by radix | In `RowsBench` the stores took 12.7 µs a checkout against 13.4, in four runs each, which is within their noise. It stays because the sort was the only long part that never yielded. |
+
+In that model the idle class gave 0.8 ms. So [compaction's normal share](bugs/busy-neighbour-starves-compaction.md) doubles the time that it takes from a loop's waits.

@@ -113,8 +113,47 @@ The checkouts' p50 was 2.7 s and their p99 17 s, and the last reminder was 18.5 
 | Shard loops waiting for a core, in cores | 2.30 | 2.07 | 2.67 |
 | The disk: MB written a second; a write's mean ms | 465; 0.2 | 573; 0.3 | 572; 0.3 |
 
-**The disk is not the cause.** It wrote at most 614 MB in a second, half of the log's share being zeros, and a write never took over 0.4 ms on average. The loops were blocked in the kernel for under 1% of their time.
+**The disk did not cause that overload.** It wrote at most 614 MB in a second, half of the log's share being zeros, and a write never took over 0.4 ms on average. The loops were blocked in the kernel for under 1% of their time.
 Every core was busy throughout.
+
+### But the disk can cause one
+
+At four fifths of the peak with no reminders, one run of 72 s had a p99 of 50 to 56 ms, and then twice of seconds. Its host took no CPU away, and the nodes had four cores to spare.
+
+| for 6 s | calm | first stall | second stall | calm again |
+| --- | --- | --- | --- | --- |
+| MB written a second | 463 | 507 | 323 | 400 |
+| A write's mean time, ms | 0.2 | 5.1 | 6.0 | 0.2 |
+| A commit's, ms | 1.4 | 25.5 | 24.6 | 1.9 |
+| Cores in use | 8.6 | 9.3 | 7.8 | 10.0 |
+
+The same disk took 856 MB a second at 0.4 ms a few minutes later. So it has no fixed limit that the peak passes. It is shared with other machines, and is slow at times. That fits the collapse with idle loops which first made us suspect it.
+Three real hosts would have a disk each, and a commit needs only two of them.
+
+All that a node can do then is to write less. Zeros were about a quarter of the bytes, so new segments now go unzeroed while frames average 64 KB or more. They are that large only when the disk or the node is behind.
+A filling disk still gets its zeros, which claim the room. We can't make the disk stall at will, so this is not shown to shorten a stall.
+
+| also considered | verdict |
+| --- | --- |
+| Reusing segments before the log has its 2 GiB | A node that returns after a failover would more often need a snapshot. Not built. |
+| Not reading each new table back, which is up to 270 MB a second | RocksDB drops a table from the page cache as it writes, and Java can't tell it not to. |
+
+### Reminders beside other loads
+
+These are single unaudited runs on the shared machine, from before the changes to the log and to compaction. Each burst of checkouts is fourfold, and begins with the reminders or a second before.
+
+| reminders | beside, a second | checkouts' p99, ms | in their worst 2 s | the last reminder, s |
+| --- | --- | --- | --- | --- |
+| 2 million | 5,000 checkouts, and 20,000 for 8 s | 183 | 212 | 7.7 |
+| 1 million | 8,000, and 32,000 for 8 s | 397; 2,849 with a profiler | 520; 3,822 | 6.3; 9.3 |
+| 400,000 | 10,000, and 40,000 for 5 s | 728 | 1,032 | 4.7 |
+| 1.6 million | Four fifths of the peak | 289 | 466 | 9.9 |
+
+All came straight back once the burst had ended. In each burst of checkouts that missed, the worst 2 s were the first. In the profiled one the compilers then took 1.9 cores, and the driver began to poll.
+So they miss as [surges](surges.md) do, and the smallest burst of reminders was beside the worst wait. The driver's own `reminders` workload passed, audited, with its last one under a second late.
+
+**A reminder's profile is flat too.** Of about 60 parts, scanning and reading its timer are 12, finding its object 4, its turn 11, sealing, sending and applying its batch 8, the log 3, and three stores 18.
+Two thirds of the stores' rows are its two tombstones. A mark of how far the timers have fired could put those off, but every reader of a schedule would have to know of it, and we did not build it.
 
 ## Cheaper events
 
