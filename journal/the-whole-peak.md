@@ -140,7 +140,8 @@ A filling disk still gets its zeros, which claim the room. We can't make the dis
 
 ### Reminders beside other loads
 
-These are single unaudited runs on the shared machine, from before the changes to the log and to compaction. Each burst of checkouts is fourfold, and begins with the reminders or a second before.
+These are single unaudited runs on the shared machine, from before the changes to the log and to compaction. Lateness is that of 32 reminders which were watched from outside.
+Each burst of checkouts is fourfold, and begins with the reminders or a second before.
 
 | reminders | beside, a second | checkouts' p99, ms | in their worst 2 s | the last reminder, s |
 | --- | --- | --- | --- | --- |
@@ -150,7 +151,7 @@ These are single unaudited runs on the shared machine, from before the changes t
 | 1.6 million | Four fifths of the peak | 289 | 466 | 9.9 |
 
 All came straight back once the burst had ended. In each burst of checkouts that missed, the worst 2 s were the first. In the profiled one the compilers then took 1.9 cores, and the driver began to poll.
-So they miss as [surges](surges.md) do, and the smallest burst of reminders was beside the worst wait. The driver's own `reminders` workload passed, audited, with its last one under a second late.
+So they miss as [surges](surges.md) do, by the size of the surge more than by the number of reminders. The driver's own `reminders` workload passed, audited, with its last one 1.1 s late.
 
 **A reminder's profile is flat too.** Of about 60 parts, scanning and reading its timer are 12, finding its object 4, its turn 11, sealing, sending and applying its batch 8, the log 3, and three stores 18.
 Two thirds of the stores' rows are its two tombstones. A mark of how far the timers have fired could put those off, but every reader of a schedule would have to know of it, and we did not build it.

@@ -65,12 +65,12 @@ public final class CompactionPace implements AutoCloseable {
     present.mostRuns = Math.max(present.mostRuns, runs);
     present.addedBytes += addedBytes;
 
-    double inflow = 1e9 * (last.addedBytes + present.addedBytes) / (nanos - last.start);
+    long inflow = (long) (1e9 * (last.addedBytes + present.addedBytes) / (nanos - last.start));
     int mostRuns = Math.max(last.mostRuns, present.mostRuns);
     double doublings =
         spare.getAsDouble() * Math.max(0, mostRuns - TRIGGER) / RUNS_TO_DOUBLE_WHEN_IDLE
             + Math.max(0, mostRuns - LATE) / RUNS_TO_DOUBLE_WHEN_LATE;
-    needed = (long) (Math.max(GENTLEST, inflow) * Math.pow(2, Math.min(doublings, MOST_DOUBLINGS)));
+    needed = (long) (Math.pow(2, Math.min(doublings, MOST_DOUBLINGS)) * Math.max(GENTLEST, inflow));
     limiter.setBytesPerSecond(needed + extra);
   }
 
