@@ -18,12 +18,12 @@ final class Writers {
   private final Stage stage;
   private final List<Writer> all = new ArrayList<>();
   private boolean stopped;
-  private int turn;
   private long longestMicros;
   private int failures;
 
   private final class Writer {
     final String tape;
+    int turn = all.size();
     int written;
     long askedAt;
 
