@@ -14,4 +14,6 @@
 
 **Siblings** (read). `@JsonIgnoreProperties` or a serializer on the holder's field. A record's `@JsonValue` method, which `isShown` passes over because it has another name than the field.
 
-**Open.**
+**Fix.** A field counts as shown only if everything that holds it leaves it bare. A record's `@JsonValue` method now counts for each of its fields. This runs once for each build.
+
+**Test.** `LackedFieldsTest#aFieldThatItsHolderHidStaysHiddenAfterARollback`.

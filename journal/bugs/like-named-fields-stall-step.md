@@ -14,4 +14,6 @@
 
 **Siblings** (read). A name that an alias, an unwrapped part or a `@JsonAnySetter` takes.
 
-**Open.**
+**Fix.** A name counts as a misspelling only if it is no field of the record, or of the one that it is unwrapped in. An alias of one field that is spelt like another, absent field is still refused.
+
+**Test.** `WorkerJsonTest#aNameThatFillsAnotherFieldIsNoMisspelling`.

@@ -132,6 +132,20 @@ class FirstValuesTest {
   }
 
   @Test
+  void aSettingThatEmptiesPartOfTheInitialStateForgetsNothing() {
+    restartWith(bank(new Pots(Map.of())));
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    byte[] open = Json.write(new Pots.Open());
+    cluster.ask(cluster.node(0), Request.invoke("wallet", "ada", "open", open, ""));
+    restartWith(BonusPots.giving(100));
+    restartWith(bank(new BonusPots(Map.of())));
+    assertThat(read("ada", "bonus")).isEqualTo(100);
+
+    restartWith(BonusPots.giving(7));
+    assertThat(read("ada", "bonus")).isEqualTo(100);
+  }
+
+  @Test
   void aRecordInsideAStateKeepsItsValueUnderFaults() {
     Sim.explore(
         10,

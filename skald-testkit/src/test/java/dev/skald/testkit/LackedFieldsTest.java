@@ -3,6 +3,7 @@ package dev.skald.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.skald.api.App;
 import dev.skald.api.Event;
@@ -112,6 +113,38 @@ class LackedFieldsTest {
     sim.upgrade(OPEN);
 
     assertThatThrownBy(() -> sim.upgrade(CLOSED)).hasMessageContainingAll("/pin", "Unknown");
+  }
+
+  record Last4(String last4, Unknown rest) {}
+
+  record WithPin(String last4, Optional<String> pin, Unknown rest) {}
+
+  record Masked(@JsonIncludeProperties("last4") Last4 card) {}
+
+  record MaskedPin(@JsonIncludeProperties("last4") WithPin card) {
+    @Exposed
+    record Join() implements Event<MaskedPin> {
+      @Override
+      public MaskedPin apply(MaskedPin old, Turn<MaskedPin> turn) {
+        return new MaskedPin(new WithPin("4242", Optional.of("9137"), Unknown.NONE));
+      }
+    }
+  }
+
+  record SeenCard(Object card) {}
+
+  @Test
+  void aFieldThatItsHolderHidStaysHiddenAfterARollback() throws Refusal {
+    App old = shop(new Masked(new Last4("", Unknown.NONE)));
+    Sim sim = Sim.of(old);
+    sim.upgrade(shop(new MaskedPin(new WithPin("", Optional.empty(), Unknown.NONE))));
+    var customers = sim.follow(MaskedPin.class);
+    sim.send(new MaskedPin.Join(), "ada");
+    sim.forceDeploy(old).finish();
+
+    assertThat(customers.as(SeenCard.class).poll().getFirst().state().orElseThrow().toString())
+        .contains("4242")
+        .doesNotContain("9137");
   }
 
   record Name(String name) {}

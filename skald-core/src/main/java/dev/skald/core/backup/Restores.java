@@ -62,9 +62,6 @@ public final class Restores {
   /** How long a saga has to catch up once its calls may go, whatever its deadline. */
   public static final long GRACE_MILLIS = 300_000;
 
-  /** Well within that, so that a schedule which a saga needs is not too late for it. */
-  private static final long SCHEDULES_GRACE_MILLIS = 60_000;
-
   /**
    * @param since a time up to which nothing was lost
    * @param namesKept whether the shard had the secret that turns names into keys
@@ -404,18 +401,6 @@ public final class Restores {
       return now + GRACE_MILLIS;
     }
     return startedAt <= state.releasedAt && doubts(epoch) ? state.releasedAt + GRACE_MILLIS : 0;
-  }
-
-  /**
-   * Whether a firing of that epoch must leave sagas alone. A schedule may stand in for a time-out,
-   * so it waits while theirs do, and until they have had time to end.
-   */
-  public boolean shieldsSagasFrom(int epoch, long now) {
-    if (!doubts(epoch)) {
-      return false;
-    }
-    long heldUntil = holds(epoch) ? state.losses.getLast().endedAt : 0;
-    return now - SCHEDULES_GRACE_MILLIS < Math.max(state.releasedAt, heldUntil);
   }
 
   private void save(State next) {

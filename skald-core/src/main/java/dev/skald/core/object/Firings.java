@@ -40,9 +40,7 @@ final class Firings {
     AHEAD,
     /** In place of one of those. It can't pass that on, or a chain would fill the stack. */
     LENT,
-    OUTSIDE,
-    /** Outside too, for a turn that would replace it. */
-    OWED
+    OUTSIDE
   }
 
   /** What has come of running a schedule's handler. */
@@ -207,7 +205,7 @@ final class Firings {
    * replace another that is owed, it gives that one instead.
    */
   @Nullable Due fireNow(ObjectRow object, Due due) throws Failure {
-    return switch (runTurn(object, due, Place.OWED)) {
+    return switch (runTurn(object, due, Place.OUTSIDE)) {
       case Result.Over over -> null;
       case Result.Replaces(Due owed) -> owed;
       case Result.Stalled stalled -> {
@@ -224,7 +222,7 @@ final class Firings {
   void fireIfUnchanged(Due due) {
     Schedule schedule = schedules.get(due.timer());
     if (schedule != null && schedule.occurrence() == due.occurrence()) {
-      fire(due.timer(), schedule, Place.OWED);
+      fire(due.timer(), schedule, Place.OUTSIDE);
     }
   }
 
@@ -262,13 +260,7 @@ final class Firings {
       }
       stall = Stall.WAITS_TO_DELETE;
       turns.checkDeletion(object, done);
-      // The turn that awaits an owed one may be the very saga's.
-      if (place != Place.OWED
-          && context.restores.shieldsSagasFrom(epochOf(schedule, occurrence), context.now())) {
-        stall = Stall.UNTRIED;
-        turns.checkDuringRecovery(object, done);
-      }
-      if (place != Place.OUTSIDE && place != Place.OWED && sendsToSlowReceiver(done)) {
+      if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
         Ticket ticket = new Ticket(due);
         backlogs.awaitInLine(ticket);
         aside.add(ticket);
@@ -302,7 +294,7 @@ final class Firings {
   private Turns.Done runHandler(
       ObjectRow object, Schedule schedule, @Nullable Recurrence recurrence, long dueAt)
       throws Refusal, Failure {
-    int epoch = epochOf(schedule, dueAt);
+    int epoch = requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
     // Merely setting an interval again moves its times, and a lost cluster may have done so.
     boolean setAnew =
         (schedule.epoch() != null || recurrence instanceof Recurrence.Every)
@@ -312,10 +304,6 @@ final class Firings {
         turns.handler(object.address, schedule.handler()),
         schedule.body(),
         turn -> turn.dueAt(dueAt, setAnew).inEpoch(epoch));
-  }
-
-  private int epochOf(Schedule schedule, long dueAt) {
-    return requireNonNullElse(schedule.epoch(), context.restores.epochAt(dueAt));
   }
 
   private void report(Timer timer, String reason, int failures, Stall stall) {

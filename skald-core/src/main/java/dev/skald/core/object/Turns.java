@@ -8,7 +8,6 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Reply;
 import dev.skald.core.call.Call;
 import dev.skald.core.call.CallIntake;
-import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Lane;
 import dev.skald.core.channel.Outbox;
 import dev.skald.core.channel.StepKey;
@@ -166,26 +165,6 @@ final class Turns {
       throw new Failure(
           ResultCode.BUSY, "the object can't be deleted while a saga may undo a step on it");
     }
-  }
-
-  /**
-   * Fails a firing that could undo a saga which the lost cluster completed: one that cancels a
-   * saga, or whose object has a step that is still open. One that gives a signal is part of a
-   * saga's own course.
-   */
-  void checkDuringRecovery(ObjectRow object, Done done) throws Failure {
-    if (posts(done, Envelope.Cancel.class)
-        || (!posts(done, Envelope.Signal.class) && stepKeys.anyUndoable(object.address))) {
-      throw new Failure(
-          ResultCode.BUSY,
-          "it could undo a saga that had completed before the restore, so it waits for that saga, or for skald end-recovery");
-    }
-  }
-
-  private static boolean posts(Done done, Class<? extends Envelope> kind) {
-    return done.turn().effects().stream()
-        .anyMatch(
-            effect -> effect instanceof TurnEffect.Post post && kind.isInstance(post.envelope()));
   }
 
   private Done runOnce(ObjectRow object, Handler handler, byte[] body, Invocation invocation)

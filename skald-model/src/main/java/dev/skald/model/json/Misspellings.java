@@ -1,5 +1,7 @@
 package dev.skald.model.json;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ import tools.jackson.databind.util.TokenBuffer;
 final class Misspellings extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
-  /** The names in the object that the innermost record is being read from. */
+  /** The names in the object that is being read, less those of its outermost record's fields. */
   private record Given(List<String> names) {}
 
   /** Throws if one of the names that were {@code given} stands in for an {@code absent} field. */
@@ -67,7 +69,9 @@ final class Misspellings extends ValueDeserializerModifier {
       DeserializationContext context) {
     if (!values.hasParameter(property)
         && context.getAttribute(Given.class) instanceof Given given) {
-      refuse(record, property.getName(), given.names, context.getParser());
+      List<String> own = RecordField.of(record).stream().map(RecordField::name).toList();
+      List<String> others = given.names.stream().filter(name -> !own.contains(name)).toList();
+      refuse(record, property.getName(), others, context.getParser());
     }
     return false;
   }
@@ -106,6 +110,7 @@ final class Misspellings extends ValueDeserializerModifier {
         copy.copyCurrentStructure(parser);
       }
       copy.writeEndObject();
+      names.removeAll(requireNonNullElse(getKnownPropertyNames(), List.of()));
       try (JsonParser tokens = copy.asParserOnFirstToken(context)) {
         return read(tokens, names, context);
       }

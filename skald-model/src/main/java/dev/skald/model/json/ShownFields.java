@@ -1,6 +1,7 @@
 package dev.skald.model.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.model.value.StoredType;
 import dev.skald.model.value.StoredType.Choice;
 import dev.skald.model.value.StoredType.Converted;
@@ -31,36 +32,48 @@ public final class ShownFields {
   /** Whether each is such a field, by its path. A recursive type is entered once. */
   public static Map<String, Boolean> of(StoredType type, String path) {
     ShownFields fields = new ShownFields();
-    fields.add(type, path);
+    fields.add(type, path, true);
     return fields.paths;
   }
 
-  private void add(StoredType type, String path) {
+  /** {@code bare} is whether all that holds this value leaves it as it is. */
+  private void add(StoredType type, String path, boolean bare) {
     if (!entered.add(type)) {
       return;
     }
     switch (type) {
       case Struct record -> {
         for (Field field : record.fields()) {
-          paths.put(path + "/" + field.name(), isShown(field, record.type()));
-          add(field.type(), path + "/" + field.name());
+          boolean left = bare && leavesBare(record.type(), field);
+          paths.put(path + "/" + field.name(), left && showsAll(field.type()));
+          add(field.type(), path + "/" + field.name(), left);
         }
       }
-      case Choice choice -> choice.members().forEach((tag, each) -> add(each, path + "/" + tag));
-      case Maybe maybe -> add(maybe.content(), path);
-      case Sequence items -> add(items.item(), path + ITEM);
-      case Mapping map -> add(map.value(), path + ITEM);
+      case Choice choice -> {
+        boolean left = bare && hidesNothing(choice);
+        choice.members().forEach((tag, each) -> add(each, path + "/" + tag, left));
+      }
+      case Maybe maybe -> add(maybe.content(), path, bare);
+      case Sequence items -> add(items.item(), path + ITEM, bare);
+      case Mapping map -> add(map.value(), path + ITEM, bare);
       default -> {}
     }
     entered.remove(type);
   }
 
-  private static boolean isShown(Field field, Class<?> record) {
+  private static boolean leavesBare(Class<?> record, Field field) {
     String name = record.getRecordComponents()[field.index()].getName();
     return hidesNothing(
-            record, element -> !(element instanceof Member m) || m.getName().equals(name))
-        && Stream.concat(Stream.of(field.type()), field.type().descendants().stream())
-            .allMatch(ShownFields::hidesNothing);
+        record,
+        element ->
+            !(element instanceof Member member)
+                || member.getName().equals(name)
+                || element.isAnnotationPresent(JsonValue.class));
+  }
+
+  private static boolean showsAll(StoredType type) {
+    return Stream.concat(Stream.of(type), type.descendants().stream())
+        .allMatch(ShownFields::hidesNothing);
   }
 
   private static boolean hidesNothing(StoredType type) {

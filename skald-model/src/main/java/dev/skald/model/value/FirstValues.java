@@ -43,7 +43,7 @@ public final class FirstValues {
 
   private volatile @Nullable ValueCodec forOldStates;
 
-  /** Keeps the {@code earlier} values for the places that this build's initial states have. */
+  /** Keeps the {@code earlier} values for the places that this build's types have. */
   public FirstValues(ValueCodec codec, Map<String, String> earlier) {
     this.codec = codec;
     for (int version = 0; version <= codec.migrations().size(); version++) {
@@ -57,6 +57,41 @@ public final class FirstValues {
             (record, place, members) -> note(record, place, members, earlier));
       }
     }
+    earlier.forEach(
+        (place, first) -> {
+          if (!all.containsKey(place) && has(place)) {
+            all.put(place, first); // A setting may have emptied that part of the initial state.
+            differing.put(place, first);
+          }
+        });
+  }
+
+  private boolean has(String place) {
+    List<String> steps = List.of(place.split(String.valueOf(STEP), -1));
+    int version = Integer.parseInt(steps.getFirst());
+    return version <= codec.migrations().size()
+        && has(codec.codecOf(version).model(), steps.subList(1, steps.size()));
+  }
+
+  private static boolean has(@Nullable StoredType type, List<String> steps) {
+    if (type == null || steps.isEmpty()) {
+      return type != null;
+    }
+    List<String> rest = steps.subList(1, steps.size());
+    return switch (type) {
+      case Maybe maybe -> has(maybe.content(), steps);
+      case Converted converted -> has(converted.stored(), steps);
+      case Choice choice -> has(choice.members().get(steps.getFirst()), rest);
+      case Mapping map -> has(map.value(), rest);
+      case Struct record ->
+          record.fields().stream()
+              .anyMatch(field -> headOf(field).equals(steps.getFirst()) && has(field.type(), rest));
+      default -> false;
+    };
+  }
+
+  private static String headOf(Field field) {
+    return new String(ValueWriter.quoted("", field.name(), ":"), UTF_8);
   }
 
   private void note(Struct record, String at, List<Member> members, Map<String, String> earlier) {
@@ -121,7 +156,7 @@ public final class FirstValues {
       return; // It has an unknown field too, and the reader must see what may be a rename.
     }
     for (Field field : absent) {
-      String head = new String(ValueWriter.quoted("", field.name(), ":"), UTF_8);
+      String head = headOf(field);
       String first = differing.get(place + STEP + head);
       if (first != null) {
         members.add(new Member(field.name(), head, first));

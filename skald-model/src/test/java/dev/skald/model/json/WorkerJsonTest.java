@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigDecimal;
@@ -52,6 +53,22 @@ class WorkerJsonTest {
         .hasMessageContainingAll("gift_note", "giftNote");
     assertThat(read("{'gift_note': 'No', 'giftNote': 'Hi'}", type)).asString().contains("Hi");
     assertThat(read("{'later': {'gift_note': 'Hi'}}", type)).asString().contains("empty");
+  }
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record TwoIds(String id, @JsonProperty("_id") Optional<String> storeId) {}
+
+  record FlatIds(@JsonUnwrapped TwoIds ids) {}
+
+  record Beside(@JsonProperty("gift_note") String note, @JsonUnwrapped Plain inner) {}
+
+  @Test
+  void aNameThatFillsAnotherFieldIsNoMisspelling() {
+    TwoIds ids = new TwoIds("a", Optional.empty());
+
+    assertThat(read("{'id': 'a'}", TwoIds.class)).isEqualTo(ids);
+    assertThat(read("{'id': 'a'}", FlatIds.class).ids).isEqualTo(ids);
+    assertThat(read("{'gift_note': 'Hi'}", Beside.class).inner.giftNote).isEmpty();
   }
 
   @Test
