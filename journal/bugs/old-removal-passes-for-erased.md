@@ -14,4 +14,6 @@
 
 **Sibling** (read). The changelog does not tell such a cluster that the alert will fire after the upgrade, or to repeat its earlier erasures.
 
-**Open.**
+**Fix.** A field that is already hidden when format 7 is agreed counts as hidden from the beginning. The alert then fires at once, and the operator repeats all earlier erasures.
+
+**Test.** The check.

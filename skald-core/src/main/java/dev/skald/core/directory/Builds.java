@@ -322,7 +322,11 @@ public final class Builds {
           "Erasure is held back, since no handler can see or erase {}. Deploy a build that has those fields, an Unknown or a migration, and then repeat the erasures made since skald_erased_before_seconds.",
           hidden.getFirst());
     }
-    return agreement.hiddenSince() != 0 ? agreement.hiddenSince() : Math.max(1, context.passed());
+    if (agreement.hiddenSince() != 0) {
+      return agreement.hiddenSince();
+    }
+    // Earlier formats did not record when a field was removed, so it may have been at any time.
+    return agreement.format() < Format.V7 ? 1 : Math.max(1, context.passed());
   }
 
   private Set<Integer> outdated(Set<Integer> nodes) {
