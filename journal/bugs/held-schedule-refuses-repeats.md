@@ -20,4 +20,4 @@
 
 **Test.** `checks/finds/held-schedule-refuses-repeats`.
 
-**Open.**
+**Fix.** That change is reverted. It guessed from an open step that a schedule was a saga's time-out, and a wrong guess undid a purchase silently, where the old bug at least lists what it undoes.

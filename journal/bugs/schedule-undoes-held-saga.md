@@ -4,7 +4,9 @@
 
 **Cause.** A recovery stops sagas' time-outs, but not the schedules that stand in for them.
 
-**Fix.** While it does, and for a minute after, a firing in doubt waits if it cancels a saga, or if its object has a step that may still be undone. It is listed meanwhile, and goes on once those sagas have ended. Two kinds do not wait, since the saga may need them: one that gives a signal, and one that is owed to a turn which sets it again.
+**Open.** One fix was built (fb9d1a80c) and reverted, because it [held back schedules that repeats needed](held-schedule-refuses-repeats.md). The next should hold only a schedule that an open step itself had set, which needs the schedule's row to name that step.
+
+**What was tried.** While it does, and for a minute after, a firing in doubt waits if it cancels a saga, or if its object has a step that may still be undone. It is listed meanwhile, and goes on once those sagas have ended. Two kinds do not wait, since the saga may need them: one that gives a signal, and one that is owed to a turn which sets it again.
 
 **Wrong guess.** I first had owed firings wait too, and let an undo move them as it may a deletion. `HeldTurnsTest#throughARestore` showed a dropped firing.
 
@@ -13,8 +15,4 @@
 | Hold every schedule until the recovery ends | Bills would be listed only after the step that settles them, and `assume-lost` would stop all of a shard's reminders. |
 | Hold these until `end-recovery --all` | A step's key does not say whether its saga is in doubt, so new sagas would starve a busy object's schedules. |
 
-**Cost.** One comparison for each firing. During a recovery, a busy object's schedules may wait to its end.
-
-**Left.** A hold that a plain call made can still expire before a lost saga is repeated. A saga that is still listed a minute after `end-recovery` can lose its hold.
-
-**Test.** `RestoredHoldsTest`.
+**Test.** `RestoredHoldsTest` expects the failure.
