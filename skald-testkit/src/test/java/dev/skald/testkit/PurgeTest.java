@@ -109,6 +109,19 @@ class PurgeTest {
   }
 
   @Test
+  void itReachesIntoABlockThatItsLeaderHasCompressed() {
+    String padding = "-".repeat(8000);
+    together(start("cat", "Cxqz" + padding), start("dan", "Dxqz" + padding));
+    together(stamp("cat"), note("cat"));
+    assertThat(storedText()).contains("Cxqz");
+
+    assertThat(ask(purge("cat")).status()).isEqualTo(200);
+
+    assertThat(storedText()).doesNotContain("Cxqz");
+    assertThat(text(ask(Request.journal("visa", "dan", "", 100)))).contains("Dxqz" + padding);
+  }
+
+  @Test
   void norDoesOneThatEndedBeforeOrBetweenSeveralSplits() {
     purgeAcrossSplits();
   }

@@ -3,10 +3,12 @@ package dev.skald.core.journal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skald.core.state.Key;
+import dev.skald.core.state.Lz4;
 import dev.skald.core.state.Row;
 import dev.skald.core.state.Table;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.util.Arrays;
@@ -24,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class Block implements Row.Growing {
   /** No entry of formats 1 to 3 begins so, because they write a 0 in one byte. */
   private static final byte[] TAG = {0, 0, 0, 0, (byte) 0x80, 0};
+
+  /** Follows the expiry in place of {@link #TAG}, if the whole block then comes compressed. */
+  private static final byte[] PACKED = {0, 0, 0, 0, (byte) 0x81, 0};
+
+  /** A smaller block compresses far better together with its neighbours, as the store does it. */
+  private static final int LEAST_PACKED = 4 << 10;
 
   private static final int TIME_AT = Long.BYTES + TAG.length;
   private static final int ENTRIES_AT = TIME_AT + Long.BYTES;
@@ -60,6 +68,25 @@ final class Block implements Row.Growing {
 
   static Block empty(int retentionSeconds, long batch, long time, int capacity) {
     return new Block(retentionSeconds, batch, new Output(capacity).i64(0).raw(TAG).i64(time));
+  }
+
+  static Block read(int retentionSeconds, long batch, Input in) {
+    int at = in.position();
+    if (in.remaining() < TIME_AT
+        || !Arrays.equals(in.array(), at + Long.BYTES, at + TIME_AT, PACKED, 0, PACKED.length)) {
+      return new Block(retentionSeconds, batch, in.copyRest());
+    }
+    in.skip(TIME_AT);
+    return new Block(retentionSeconds, batch, Lz4.unpack(in, new Output(0)));
+  }
+
+  @Override
+  public Output sealed(int format, Output scratch) {
+    if (format < Format.V7 || bytes.size() < LEAST_PACKED) {
+      return bytes;
+    }
+    Lz4.pack(bytes, scratch.i64(expiry()).raw(PACKED));
+    return scratch;
   }
 
   static Key key(int retentionSeconds, long batch) {

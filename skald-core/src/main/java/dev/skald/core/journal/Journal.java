@@ -298,7 +298,6 @@ public final class Journal {
 
   @Nullable Block load(int retentionSeconds, long batch) {
     return context.rows.get(
-        Block.key(retentionSeconds, batch),
-        in -> new Block(retentionSeconds, batch, in.copyRest()));
+        Block.key(retentionSeconds, batch), in -> Block.read(retentionSeconds, batch, in));
   }
 }

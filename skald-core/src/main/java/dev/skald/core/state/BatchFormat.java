@@ -8,10 +8,6 @@ import dev.skald.model.wire.Output;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-import net.jpountz.lz4.LZ4Compressor;
-import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * A log entry's payload: the format's version, the batch's number, a time that had passed, a
@@ -52,9 +48,6 @@ final class BatchFormat {
 
   /** A larger body is unpacked again at its commit, rather than held until then. */
   private static final int MOST_KEPT_BYTES = 512 << 10;
-
-  /** LZ4 needs at least a byte for this many. */
-  private static final int MOST_EXPANSION = 255;
 
   /** Starts a batch, and is also the value of the {@link Table#META} row. */
   record Header(int format, long number, long time) {
@@ -101,10 +94,6 @@ final class BatchFormat {
     }
   }
 
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
-  private static final LZ4SafeDecompressor DECOMPRESSOR =
-      LZ4Factory.fastestInstance().safeDecompressor();
-
   private final Output body = new Output(1024);
   private final Output packed = new Output(1024);
 
@@ -141,11 +130,8 @@ final class BatchFormat {
     } else {
       packed.i32(0).u8(flags | REMOVES_LATE).varint(deletedAt);
     }
-    int start = dates.writeTo(packed).varint(body.size()).size();
-    int room = COMPRESSOR.maxCompressedLength(body.size());
-    byte[] buffer = packed.reserve(room).array();
-    int length = COMPRESSOR.compress(body.array(), 0, body.size(), buffer, start, room);
-    latest = Arrays.copyOf(buffer, start + length);
+    Lz4.pack(body, dates.writeTo(packed));
+    latest = packed.toBytes();
     Bytes.setInt(latest, checksumAt, checksum(latest, checksumAt));
     packed.release();
     byte[] batch = latest;
@@ -173,7 +159,7 @@ final class BatchFormat {
     BatchDates dates = (flags & DATED) == 0 ? BatchDates.NONE : BatchDates.readIfNext(in);
     if (batch != latest) {
       latest = Bytes.EMPTY;
-      unpack(in);
+      Lz4.unpack(in, body);
     }
     Input rest = new Input(body.array(), 0, body.size());
     Input changes = take(rest, hasRecords ? rest.i32() : rest.remaining());
@@ -233,22 +219,5 @@ final class BatchFormat {
       in.skip(in.varint());
     }
     return keyAt;
-  }
-
-  private void unpack(Input in) {
-    int length = in.varint();
-    if (length > (long) MOST_EXPANSION * in.remaining()) {
-      throw new MalformedException("a batch is too long");
-    }
-    byte[] into = body.clear().reserve(length).resize(length).array();
-    try {
-      int unpacked =
-          DECOMPRESSOR.decompress(in.array(), in.position(), in.remaining(), into, 0, length);
-      if (unpacked != length) {
-        throw new MalformedException("a batch is shorter than it says");
-      }
-    } catch (LZ4Exception garbled) {
-      throw new MalformedException("a batch can't be decompressed: " + garbled.getMessage());
-    }
   }
 }

@@ -59,6 +59,9 @@ public interface Row {
   interface Growing extends Row {
     Output bytes();
 
+    /** What is stored of it once its batch is sealed. That may be in {@code scratch}. */
+    Output sealed(int format, Output scratch);
+
     @Override
     default void writeTo(Output out) {
       out.raw(bytes().array(), 0, bytes().size());

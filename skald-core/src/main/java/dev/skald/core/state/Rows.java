@@ -564,7 +564,7 @@ public final class Rows {
     if (slot.row != null) {
       out.u8(slot.inserted ? BatchFormat.INSERT : BatchFormat.PUT).bytes(slot.key.bytes());
       if (slot.row instanceof Row.Growing growing) {
-        Output bytes = growing.bytes();
+        Output bytes = growing.sealed(format(), rowBuffer.clear());
         out.varint(bytes.size()).raw(bytes.array(), 0, bytes.size());
         return;
       }

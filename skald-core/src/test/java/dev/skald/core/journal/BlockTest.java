@@ -1,11 +1,15 @@
 package dev.skald.core.journal;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
+import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
 import dev.skald.testsupport.Cases;
 import java.util.ArrayList;
@@ -69,6 +73,35 @@ class BlockTest {
   }
 
   @Test
+  void aLargeBlockIsCompressedOnlyInFormat7AndCanBeBlankedAgain() {
+    Entry entry = new Entry(ANN, "pay", "1", SECRET, Entry.Verdict.APPLIED, SECRET);
+    Head first = block.append(ANN, true, Head.NONE, 5000, entry, Bytes.EMPTY);
+    block.keepUntil(9000);
+    assertThat(sealed(block, Format.V7)).isEqualTo(block.bytes().toBytes());
+    for (Head head = first; head.number() < 1000; ) {
+      head = block.append(ANN, true, head, 5000, entry.asDeletion(), Bytes.EMPTY);
+    }
+    assertThat(sealed(block, Format.V6)).isEqualTo(block.bytes().toBytes());
+
+    byte[] packed = sealed(block, Format.V7);
+    assertThat(packed.length).isLessThan(block.weight() / 2);
+    assertThat(Bytes.getLong(packed, 0)).as("its expiry, which stores read").isEqualTo(9000);
+    assertThat(new String(packed, ISO_8859_1)).contains("secret");
+    Block stored = Block.read(60, 1000, new Input(packed));
+    assertThat(stored.bytes().toBytes()).isEqualTo(block.bytes().toBytes());
+
+    stored.read(first.offset()).blank();
+    Block blanked = Block.read(60, 1000, new Input(sealed(stored, Format.V7)));
+    assertThat(new String(blanked.bytes().toBytes(), ISO_8859_1)).doesNotContain("secret");
+    assertThatThrownBy(() -> Block.read(60, 1000, new Input(packed, 0, packed.length - 1)))
+        .isInstanceOf(MalformedException.class);
+  }
+
+  private static byte[] sealed(Block block, int format) {
+    return block.sealed(format, new Output(0)).toBytes();
+  }
+
+  @Test
   void blankingAnEntryLeavesTheNamesThatOthersReferTo() {
     Entry entry = new Entry(ANN, "pay", "1", SECRET, Entry.Verdict.APPLIED, SECRET);
     Head first = block.append(ANN, true, Head.NONE, 5000, entry, Bytes.EMPTY);
@@ -87,6 +120,7 @@ class BlockTest {
     Output old = new Output(64).i64(9000).i32(0).varint(0).varint(0);
     old.string("saga").string("pay").string("").bytes(SECRET).u8(0).bytes(SECRET);
     Block stored = new Block(60, 1, old);
+    assertThat(Block.read(60, 1, new Input(old.toBytes())).weight()).isEqualTo(old.size());
 
     assertThat(stored.read(stored.start()).entry().body()).isEqualTo(SECRET);
     stored.read(stored.start()).blank();
