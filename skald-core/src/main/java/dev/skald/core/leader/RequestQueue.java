@@ -402,7 +402,7 @@ final class RequestQueue {
       run(group, position);
     } else if (objects.mustQueue(call)) {
       waitInLine(group, position, call);
-    } else if (congestion.holdsUp(context.loop.millis() - group.arrivedAt)) {
+    } else if (congestion.holdsUp(context.slice.millis() - group.arrivedAt)) {
       long began = context.loop.nanos();
       run(group, position);
       heaviest.charge(call.address(), context.loop.nanos() - began);
