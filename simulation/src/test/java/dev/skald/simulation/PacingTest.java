@@ -138,6 +138,23 @@ class PacingTest {
   }
 
   @Test
+  void thoseWhoWaitedOutAnOutageDoNotAlsoWaitForAnOldBacklog() {
+    Market market = warm(1, 1, Duration.ofDays(1), 0);
+    market.latencyMillis = 15_000;
+    market.flood(0, 15_000, 10);
+    market.run(10);
+    market.cluster.node(0).crash();
+    market.latencyMillis = 50;
+    long crash = market.run(6);
+    market.cluster.node(0).start();
+    long started = market.run(25);
+
+    assertThat(market.p99(crash, started + 5000)).as("%s", market).isLessThan(25_000);
+    assertThat(market.flood).anyMatch(visit -> !visit.over);
+    assertThat(market.peak(crash)).isLessThanOrEqualTo(2 * RATE);
+  }
+
+  @Test
   void aCallIsNotMadeJustBeforeItsDeadline() {
     Market market = new Market(seed, 1, 1, Duration.ofSeconds(10), 0, 20);
     market.latencyMillis = 500;

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * went as fast as its service allows would leave the loop no time for new work.
  *
  * <p>A line yields while its first call can wait. The calls in it that can't wait then pass the
- * rest, so no backlog grows and no saga is undone because the line yields.
+ * rest, so no backlog grows and no saga is undone because the line yields. This leader's own calls
+ * take turns with those that it has inherited, which may need minutes.
  */
 final class OldCalls {
   /** A call that has been due for this long has no client waiting for it. */
@@ -42,6 +43,7 @@ final class OldCalls {
   private final Context context;
   private final ServiceQueue calls;
   private final Pace pace;
+  private final long ledSince;
   private final Map<CallLine, Backlog> yielding = new HashMap<>();
   private ToLongFunction<Call> millisLeft = call -> 0;
   private long nextReview = Long.MIN_VALUE;
@@ -50,6 +52,7 @@ final class OldCalls {
     this.context = context;
     this.calls = calls;
     pace = context.env.load().oldCalls;
+    ledSince = context.passed();
   }
 
   /** {@code millisLeft} is 0 for a step that an undo waits for. */
@@ -114,9 +117,15 @@ final class OldCalls {
 
     private boolean lastPassed;
 
+    // The next few of this leader's own calls, and where the rest begin.
+    private final ArrayDeque<Key> own = new ArrayDeque<>();
+    private Key moreOwn;
+    private boolean ownTurn;
+
     Backlog(CallLine line) {
       this.line = line;
       unread = Key.of(line.rows.key(0));
+      moreOwn = Key.of(line.rows.key(ledSince));
     }
 
     @Nullable Key choose(Key first, BooleanSupplier pressed, long now) {
@@ -129,9 +138,26 @@ final class OldCalls {
       lastPassed = passer != null;
       if (passer == null) {
         pace.book(1, now);
+        ownTurn = !ownTurn && calls.due(first) < ledSince;
+        passer = ownTurn ? nextOwn() : null;
       }
       search();
       return requireNonNullElse(passer, first);
+    }
+
+    private @Nullable Key nextOwn() {
+      Key old = Key.of(line.rows.key(context.passed() - OLD_MILLIS));
+      if (own.isEmpty() && moreOwn.compareTo(old) < 0) {
+        KeyPage page = context.rows.pageOnce(moreOwn, old, READS_A_CALL);
+        own.addAll(page.keys());
+        moreOwn = requireNonNullElse(page.next(), old);
+      }
+      for (Key row; (row = own.poll()) != null; ) {
+        if (!calls.isTaken(row) && context.rows.get(row, Call::read) != null) {
+          return row;
+        }
+      }
+      return null;
     }
 
     void letPass(Key row) {
