@@ -47,7 +47,8 @@ class BrownOutTest {
     "0.4, 3000, 9000, 10, 15, 6",
     "0.4, 2000, 8000, 10, 40, 6",
     "0.1, 400, 3000, 0.4, 15, 6",
-    "0, 15000, 0, 10, 12, 12"
+    "0, 15000, 0, 10, 12, 10",
+    "1, 50, 0, 10, 20, 10"
   })
   void newSagasAreServedSoonAfterItsEnd(
       double failing, long median, long p99, double allowed, int seconds, int withinSeconds) {

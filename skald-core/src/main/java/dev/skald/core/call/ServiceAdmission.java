@@ -202,8 +202,8 @@ final class ServiceAdmission {
     boolean leavesRoom = !outlook.needsNewCallsRoom() && !(limited && needs(1 - LEFT_OVER));
     return switch (place) {
       case AHEAD -> leavesRoom;
-      case AT_RISK -> leavesRoom && !outlook.isFull() && outlook.hasRoomBehind(held, millis);
-      case BEHIND -> drains && !outlook.isFull() && outlook.hasRoomBehind(held, millis);
+      case AT_RISK -> leavesRoom && outlook.hasRoomBehind(held, millis);
+      case BEHIND -> drains && outlook.hasRoomBehind(held, millis);
       case RETURNING -> (drains || !limited) && outlook.hasRoomBehind(held, millis);
     };
   }

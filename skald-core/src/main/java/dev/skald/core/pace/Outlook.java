@@ -31,8 +31,7 @@ public final class Outlook {
    * @param ready the calls that wait only for the pace
    * @param all those, and the ones whose actions are failing or slow, which more room would not
    *     help
-   * @param neededRoom whether new sagas were being refused, as they then are until none need be
-   *     again
+   * @param neededRoom whether new sagas were being refused, which goes on while it is over full
    */
   Outlook(Deadlines ready, Deadlines all, double spareRate, boolean neededRoom) {
     this.all = all;
@@ -51,17 +50,12 @@ public final class Outlook {
     return pressed() && ready.leastMillis() - 1000 > leastMillis;
   }
 
-  /** Whether calls that may well fail, and so join the backlog as retries, would overfill it. */
-  public boolean isFull() {
-    return load > FULL;
-  }
-
   public boolean needsNewCallsRoom() {
     return needsNewCallsRoom;
   }
 
   /** Whether a call with so long to begin may join the backlog, behind at least so many. */
   public boolean hasRoomBehind(int calls, long millis) {
-    return Math.max(calls, all.within(millis)) <= FULL * spareRate * millis / 1000;
+    return load <= FULL && Math.max(calls, all.within(millis)) <= FULL * spareRate * millis / 1000;
   }
 }
