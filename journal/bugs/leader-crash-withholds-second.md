@@ -16,4 +16,4 @@
 
 **Test.** `checks/finds/leader-crash-withholds-second`.
 
-**Open.**
+**Open.** A new leader can't tell a crash from a suspension that was followed by one, so withholding the second is the safe course. The manual and the message now name this cause.

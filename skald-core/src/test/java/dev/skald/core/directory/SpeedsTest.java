@@ -33,6 +33,7 @@ class SpeedsTest {
     double codePart = 0.1;
 
     final Set<Integer> cold = new HashSet<>();
+    boolean timesCode = true;
     boolean warm = true;
 
     Hosts(PaperCluster cluster, double offered) {
@@ -87,7 +88,12 @@ class SpeedsTest {
               Load load = new Load(Math.pow(needed, 0.7), needed > 0.95 ? 1 : 0);
               double inCode = needed - (1 - codePart) * turns[node] / 1000 / speeds[node];
               return new NodeSpeed(
-                  load, (long) turns[node], inCode, warm, false, cold.contains(node));
+                  load,
+                  (long) turns[node],
+                  timesCode ? inCode : 0,
+                  warm,
+                  false,
+                  cold.contains(node));
             });
       }
       return sum / seconds;
@@ -333,6 +339,19 @@ class SpeedsTest {
     hosts.slowATrio(0.2);
     hosts.run(30);
     assertThat(hosts.rate()).isGreaterThan(0.49);
+  }
+
+  @Test
+  void aShardWhoseTurnsAreDearOutsideItsHandlersIsNotPassedFromHostToHost() {
+    Hosts hosts = new Hosts(48, 0.5);
+    hosts.timesCode = false;
+    int key = hosts.cluster.topology.shards().get(7).id();
+    hosts.dearness = shard -> shard.holds(key) ? 1 + 5 / (48 * shard.share()) : 1;
+
+    hosts.run(1200);
+
+    assertThat(hosts.relieved()).hasSizeLessThan(4);
+    assertThat(hosts.cluster.copies).isLessThan(25);
   }
 
   @Test

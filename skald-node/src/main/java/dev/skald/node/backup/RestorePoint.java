@@ -226,7 +226,7 @@ public record RestorePoint(
       long ordered = offeredUpTo(cut);
       if (ordered < cut) {
         warn.accept(
-            ("the restore stops at %s. A wrong clock or a suspended machine may have put a client's"
+            ("the restore stops at %s. A wrong clock, or a leader that was suspended or died, may have put a client's"
                     + " writes out of order in each later second up to %s. --any-order accepts that.")
                 .formatted(Instant.ofEpochMilli(ordered), Instant.ofEpochMilli(cut)));
       }
