@@ -42,25 +42,52 @@ That is why half of that workload's runs finished under 90%. A service is now sl
 ## Measured
 
 In simulation, one node with three shards and 1,000 sagas a second, on one seed. Each cell has the sagas undone, the seconds of load that were refused for good, and how long after the trouble a second's p99 last passed 150 ms.
-All but the second row are from before the retries' width.
+The rows marked * were measured before on three such nodes.
 
 | the provider | before | after |
 | --- | --- | --- |
-| takes 3 s and fails 40%, for 15 s | 0; 2.0; 13 s | 1; 0; 3 s |
-| takes 2 s and fails 40%, for 40 s | 675; 3.2; 11 s | 46; 0; 3 s |
-| takes 40% of the load, for 15 s | 0; 4.3; 1 s | 0; 0.1; 4 s |
-| fails all calls for 10 s | 0; 3.9; 2 s | 0; 0; 2 s |
-| hangs for 12 s | 1; 14.4; 12 s | 0; 4.7; 8 s |
+| takes 3 s and fails 40%, for 15 s | 0; 2.0; 13 s | 0; 0; 1 s |
+| takes 2 s and fails 40%, for 40 s | 675; 3.2; 11 s | 57; 0; 0 s |
+| takes 40% of the load, for 15 s | 0; 4.3; 1 s | 0; 0.1; 1 s |
+| fails all calls for 10 s | 0; 3.9; 2 s | 0; 0; 1 s |
+| fails all calls for 20 s* | 0; 13.2; 12 s | 0; 8.1; 4 s |
+| hangs for 12 s | 1; 14.4; 12 s | 1; 5.7; 2 s |
+| hangs for 40 s* | 69% of the accepted; 29.0; 1 s | 50%; 23.5; **8 s** |
+| takes a fifth of the load and fails 60% of that, for 45 s* | 34%; 31.8; 7 s | 32%; 26.2; 1 s |
+
+The peak was 1.41 to 1.44 before, and is 1.43 to 1.45. At 200 sagas a second on three nodes, a hang of 12 s undid 629 and was over after 33 s. It now undoes none, and is over after 15 s.
+
+These are single runs on real nodes, on a machine whose other cores were overloaded. The builds were earlier than the last, which differs in [who may join](#wrong-guesses) a full backlog.
+
+| | before | after |
+| --- | --- | --- |
+| `host-death --backlog charges`: accepted; undone; peak | 16,553; 2,252; 1.44 | 17,681; 0; 1.39 |
+| `host-death --backlog steps`: in flight; undone; peak | | 300,000; 0; 1.46 |
+| `backlog --rate 15000`: running; undone; drained in; peak | | 303,332; 0; 109 s; 1.46 |
+| 3,000 a second, with calls of 3 s of which 40% fail, for 15 s: finished; p99 of the next three periods of 5 s | 97.9%; 79 ms, 14 s, 12 s | 100%; 19 s, 89 ms, 65 ms |
+| 2,000 a second, with calls of 2 s of which 30% fail, and a death: the same | | 100%; 77, 117 and 42 ms |
+| `late-steps`: finished, in three runs and then two | 99.0, 86.2 and 99.3% | 100% twice |
+| `surge`: p99 while tripled | | 79 ms |
+
+Both runs of `host-death` missed one other target. With charges, the p99 after the drain was 22.8 ms against 22.3. With steps, the fourfold burst after the node's return had a p99 of 291 ms against 100, which we did not trace.
+
+## An inherited backlog
+
+In that run of `backlog`, the p99 of the first 6 s after the death was 110 s. Those checkouts were held back, became old after 5 s, and then waited behind all 300,000.
+A leader's own old calls now take turns with those that it has inherited. `PacingTest.thoseWhoWaitedOutAnOutage…` shows it, and we have not run `backlog` since.
+A second line for them would not have helped, since a slow service fills both alike.
 
 ## Wrong guesses
 
 - **That only the calls which wait for the pace matter.** Failing lines were left out, since more room would not help them. An outage of 20 s then accepted sagas to its end, and undid 204. They count for who may join, though not for refusing the rest.
-- **That a saga's refusal helps by itself.** Its client comes back within a second, and its call costs the same. Only a fresh deadline is gained, so the returning need no more than a place that they can meet it from.
+- **That a refused client may join the backlog whenever its own deadline allows.** They then joined as fast as refusals drained it. After an outage of 20 s that lost only 3 s of load and not 8, but new sagas went on being refused for 21 s and not 4. We chose the quick return.
 - **That an action's last failures say how it is now.** With all of its new sagas refused, nothing corrected them, and they were refused until the backlog had gone. Failures count for a second, and a held-back call's prompt answer reopens the new calls' window.
 - **That each such answer may widen that window too.** A service that took 200 calls a second was then sent 467.
+- **That wider windows made a patient backlog crowd checkouts out.** The cause was probes. They kept asking the pace for old calls, so it never forgot the high rate that it had found on an idle host.
 - **That calls which are written off can be forgotten.** The service then seemed prompt, a flood's first second was learnt as normal, and the peak was 1.54.
 
 ## What stands in the way
 
 Under a ceiling of 1.5 the spare pace is 0.38 of the usual rate at 1,000 calls a second on a node, and 0.25 at 70, where the rate's error takes more. So a backlog can hold 7 to 10 s of load.
+A service of 36 calls a second on 24 shards lost one saga to an outage of 20 s in one seed of six, and none in the others.
 What a hang of over a deadline has already accepted can't finish, and nothing can know that in its first seconds.

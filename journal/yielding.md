@@ -121,5 +121,5 @@ Our first version left them all in doubt when the newcomer was elected: a learne
 - The first table has not been measured again on nodes of two or four cores. On nodes of one core that shared theirs with the driver, a rebuild's p99 was 463 ms at 1,800 checkouts a second, and 201 ms at 1,500.
 - By the costs above, 2 million reminders on two survivors with one loop each still need about 35 s.
 - A join still misses its 250 ms, and has not been measured since the training splits a shard. A split holds its shard's calls, spills its sagas and empties its cache. A join could move whole shards first, and split one at a time.
-- A call that waits 5 s for its service's ceiling becomes old, and then waits behind the whole backlog.
+- A call that waits 5 s for its service's ceiling becomes old, and then waits behind the whole backlog. That was [mended later](backlogs-by-deadlines.md#an-inherited-backlog) for a backlog that its leader has inherited.
 - A host that is congested for other reasons copies at the floor, even if the copy would relieve it.
