@@ -1,0 +1,24 @@
+# After a restore, a sink's old settings take the records of a topic that was made again
+
+**Found by** an independent tester, on a real node with a real broker and worker.
+
+**Harm.** The new topic's first records, as many as the old topic had, go to the object of the old settings. Nothing is said.
+
+**Promise.** `docs/kafka.md`: with the old settings put back, "the sink stops where you changed it".
+
+**Trigger.** After a backup, the sink is stopped, its topic is deleted and made again, and its settings are changed. The cluster is restored, and the operator follows the statuses.
+
+**Seen.** In 2 of 2 runs the wallet and the account had 3 and 500 before the restore, and 303 and 200 after the replay. With the topic kept, both were right.
+The build from before [the fix for a lost change](restore-crosses-sink-change.md) was not run.
+
+**Cause,** read. A leave has offsets and no time. `Loss.prove` sees that the mark is of another topic, and calls offset 0 safe. `Admission` still takes the old topic's offset from the leave as the new topic's ceiling.
+
+**Siblings,** read.
+
+- If the new topic is still shorter than the old one, the old settings never stop, and take new records too.
+- The topic may as well be made again some time after the change.
+- After a change of handlers alone, which leaves no floor, a shorter new topic makes `ChangeLeave.isAheadOf` true even with a backup from after both. The status then wrongly asks for the old settings.
+
+**Test.** `checks/finds/old-sink-settings-take-remade-topic`.
+
+**Open.**
