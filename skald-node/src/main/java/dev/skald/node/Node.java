@@ -345,7 +345,7 @@ final class Node {
   }
 
   private void tickUntilOver(SlowStart slowStart, Reactor loop) {
-    slowStart.tick(host.leading() > 0);
+    slowStart.tick(host.leading() > 0, host.load().now().congested());
     if (!slowStart.over()) {
       var unused = loop.after(SlowStart.TICK_MILLIS, () -> tickUntilOver(slowStart, loop));
     }
