@@ -39,21 +39,21 @@ public final class Visitors implements AutoCloseable {
   private record Request(String kind, String line, String header, String body) {}
 
   public Visitors(List<URI> nodes, String token) {
-    this(nodes, token, CLIENTS, 0);
+    this(nodes, token, CLIENTS, 0, Thread.ofPlatform().daemon());
   }
 
-  /** More clients than the nodes can keep up with. */
+  /** More clients than the nodes can keep up with. A container may not allow so many threads. */
   public static Visitors crowd(List<URI> nodes, String token) {
-    return new Visitors(nodes, token, CROWD, CROWDS_FIRST);
+    return new Visitors(nodes, token, CROWD, CROWDS_FIRST, Thread.ofVirtual());
   }
 
-  private Visitors(List<URI> nodes, String token, int count, long first) {
+  private Visitors(List<URI> nodes, String token, int count, long first, Thread.Builder threads) {
     this.nodes = nodes;
     this.first = first;
     headers = headers(token);
     for (int i = 0; i < count; i++) {
       SplittableRandom random = new SplittableRandom(i);
-      clients.add(Thread.ofPlatform().daemon().start(() -> visit(random)));
+      clients.add(threads.start(() -> visit(random)));
     }
   }
 
