@@ -78,6 +78,9 @@ final class Node {
 
   private static final Duration LAST_SECOND = Duration.ofSeconds(3);
 
+  /** What the slow start has let in takes about this long to finish. */
+  private static final Duration AFTER_BACKLOG = Duration.ofSeconds(8);
+
   final NodeConfig config;
   final App app;
   final Guard guard;
@@ -91,6 +94,8 @@ final class Node {
   final HttpServer server;
   final URI uri;
   private final WarmUp warmUp;
+  private final boolean training;
+  private volatile long rushEndsAt = System.nanoTime();
   private volatile boolean stopping;
 
   /**
@@ -101,6 +106,7 @@ final class Node {
   Node(NodeConfig config, App app, Deque<Runnable> cleanUp, boolean training) {
     this.config = config;
     this.app = app;
+    this.training = training;
     if (!alone(config)) {
       HostNames.cacheBriefly();
     }
@@ -346,6 +352,9 @@ final class Node {
 
   private void tickUntilOver(SlowStart slowStart, Reactor loop) {
     slowStart.tick(host.leading() > 0, host.load().now().congested());
+    if (slowStart.holdsBacklog()) {
+      rushEndsAt = System.nanoTime() + AFTER_BACKLOG.toNanos();
+    }
     if (!slowStart.over()) {
       var unused = loop.after(SlowStart.TICK_MILLIS, () -> tickUntilOver(slowStart, loop));
     }
@@ -395,6 +404,10 @@ final class Node {
     return chores;
   }
 
+  private boolean inColdRush() {
+    return !training && System.nanoTime() - rushEndsAt < 0;
+  }
+
   private Load loadOf(int loop) {
     return host.load().of(loop);
   }
@@ -404,7 +417,7 @@ final class Node {
     return new CoreDivision(
         reactors,
         shardLoops,
-        new LightLoops(reactors.size(), shardLoops, host::turnsOn, this::loadOf));
+        new LightLoops(reactors.size(), shardLoops, host::turnsOn, this::loadOf), this::inColdRush);
   }
 
   private void addMeters(Transport.Counters peers, CertificateWatch certificates) {

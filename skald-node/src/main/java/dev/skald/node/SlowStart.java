@@ -37,6 +37,8 @@ final class SlowStart implements Core {
 
   private static final int CALL_IN_BULK = 2;
 
+  private static final int BACKLOG = 100;
+
   private record Waiting(int cost, Runnable submit) {}
 
   /** Each kind of request has one, so that a backlog of one kind holds up no other. */
@@ -90,11 +92,20 @@ final class SlowStart implements Core {
     return over;
   }
 
+  /** Whether more requests wait than a few clients would send. */
+  boolean holdsBacklog() {
+    return waiting() >= BACKLOG;
+  }
+
+  private int waiting() {
+    return starts.waiting.size() + toMany.waiting.size();
+  }
+
   /** Call it on the loop, until it is {@link #over}. */
   void tick(boolean leads, boolean congested) {
     ticks = (leads ? Math.max(0, ticks) : ticks) + 1;
     int rise = ticks > 0 ? 1 : 0;
-    boolean backlog = !starts.waiting.isEmpty() || !toMany.waiting.isEmpty();
+    boolean backlog = waiting() > 0;
     if (ticks >= RISING_TICKS) {
       toOneObject.open();
     } else {

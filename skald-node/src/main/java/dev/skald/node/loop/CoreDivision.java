@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * any. See journal/a-core-for-each-loop.md.
  *
  * <p>While some loops lead far more than others, stores and the optimising compiler keep to the
- * cores of the {@link LightLoops}. All other threads may use any core.
+ * cores of the {@link LightLoops}. While a cold node meets a rush of clients, that compiler keeps
+ * to the last quarter of the cores. All other threads may use any core.
  *
  * <p>Loops that are kept from their cores stop being busy, and are then freed.
  */
@@ -42,12 +44,15 @@ public final class CoreDivision implements Runnable {
   /** As much of the thread's name as the kernel keeps. */
   private static final String LOG_WRITER = "skald-log-write";
 
+  private static final String C2 = "C2 Compiler";
+
   /** How the names begin of the threads that run for long, and that no request waits for. */
   private static final List<String> BACKGROUND =
-      List.of("skald-store", "skald-merge", "rocksdb:", "C2 Compiler", "skald-heap-touc");
+      List.of("skald-store", "skald-merge", "rocksdb:", C2, "skald-heap-touc");
 
   private final List<Reactor> loops;
   private final LightLoops lightLoops;
+  private final BooleanSupplier coldRush;
   private final Map<Integer, String> names = new HashMap<>();
   private final int shardLoops;
   private final long[] cpuNanos;
@@ -66,7 +71,8 @@ public final class CoreDivision implements Runnable {
    *
    * @param shardLoops how many of the first {@code loops} hold shards
    */
-  public CoreDivision(List<Reactor> loops, int shardLoops, LightLoops lightLoops) {
+  public CoreDivision(List<Reactor> loops, int shardLoops, LightLoops lightLoops, BooleanSupplier coldRush) {
+    this.coldRush = coldRush;
     this.loops = loops;
     this.lightLoops = lightLoops;
     this.shardLoops = shardLoops;
@@ -96,14 +102,22 @@ public final class CoreDivision implements Runnable {
   void follow(double busy) {
     periodsLeft = busy >= BUSY ? LULL_PERIODS : Math.max(0, periodsLeft - 1);
     BitSet light = lightLoops.look();
-    if (periodsLeft == 0 && confinements.isEmpty()) {
+    boolean rush = coldRush.getAsBoolean();
+    if (periodsLeft == 0 && !rush && confinements.isEmpty()) {
       return;
     }
     try {
       BitSet all = Affinity.of(NativeThreads.current());
       Set<Integer> threads = new HashSet<>(NativeThreads.all());
       boolean divides = periodsLeft > 0 && all.cardinality() >= loops.size();
-      change(divides ? divide(all, light, threads) : Map.of(), all, threads);
+      names.keySet().retainAll(threads);
+      Map<Integer, BitSet> parts = divides ? divide(all, light, threads) : new HashMap<>();
+      if (rush) {
+        threads.stream()
+            .filter(thread -> nameOf(thread).startsWith(C2))
+            .forEach(thread -> parts.put(thread, lastQuarterOf(all)));
+      }
+      change(parts, all, threads);
     } catch (IOException | LastErrorException | LinkageError e) {
       possible = false;
       LOG.info("Busy loops may share a core, which slows requests: {}", e.toString());
@@ -124,9 +138,8 @@ public final class CoreDivision implements Runnable {
       withoutShards.set(cores[i], i % loops.size() >= shardLoops);
       ofLightLoops.set(cores[i], light.get(i % loops.size()));
     }
-    names.keySet().retainAll(threads);
     for (int thread : threads) {
-      String name = names.computeIfAbsent(thread, NativeThreads::nameOf);
+      String name = nameOf(thread);
       if (!withoutShards.isEmpty() && name.startsWith(LOG_WRITER)) {
         parts.put(thread, withoutShards);
       } else if (!ofLightLoops.isEmpty() && BACKGROUND.stream().anyMatch(name::startsWith)) {
@@ -134,6 +147,16 @@ public final class CoreDivision implements Runnable {
       }
     }
     return parts;
+  }
+
+  private String nameOf(int thread) {
+    return names.computeIfAbsent(thread, NativeThreads::nameOf);
+  }
+
+  private static BitSet lastQuarterOf(BitSet cores) {
+    BitSet last = new BitSet();
+    cores.stream().skip(cores.cardinality() * 3L / 4).forEach(last::set);
+    return last;
   }
 
   /** It also frees the threads that loops have started meanwhile, and those that they have lost. */

@@ -21,6 +21,7 @@ class CoreDivisionTest {
   private final TestLoops loops = new TestLoops(2).start();
   private final long[] turns = new long[2];
   private final Load[] loads = {Load.IDLE, Load.IDLE};
+  private boolean rush;
   private CoreDivision division = withShardLoops(1);
   private final BitSet all = ownCores();
 
@@ -38,7 +39,7 @@ class CoreDivisionTest {
 
   private CoreDivision withShardLoops(int count) {
     return new CoreDivision(
-        loops.all, count, new LightLoops(2, count, loop -> turns[loop], loop -> loads[loop]));
+        loops.all, count, new LightLoops(2, count, loop -> turns[loop], loop -> loads[loop]), () -> rush);
   }
 
   private static BitSet ownCores() {
@@ -116,6 +117,22 @@ class CoreDivisionTest {
       runTurns(100, 200);
       endDivision();
       assertThat(store.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+    }
+  }
+
+  @Test
+  void theOptimisingCompilerKeepsToAFewCoresOnlyDuringAColdRush() throws Exception {
+    try (ExecutorService compiler =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("C2 Compiler9").factory())) {
+      assertThat(compiler.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
+      rush = true;
+      division.follow(0.3);
+      assertThat(compiler.submit(CoreDivisionTest::ownCores).get().cardinality())
+          .isEqualTo(Math.ceilDiv(all.cardinality(), 4));
+      assertThat(coresOf(0)).isEqualTo(all);
+      rush = false;
+      division.follow(0.3);
+      assertThat(compiler.submit(CoreDivisionTest::ownCores).get()).isEqualTo(all);
     }
   }
 
