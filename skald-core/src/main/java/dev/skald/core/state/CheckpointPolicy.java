@@ -14,8 +14,9 @@ public final class CheckpointPolicy {
   private static final long OLDEST_MILLIS = 60_000;
 
   /**
-   * The first few come early, at a size that doubles up to the limit. Code that is compiled before
-   * any checkpoint is thrown away at the first, and that would be in the first burst of load.
+   * A new store's first few come early, at a size that doubles up to the limit. Code that is compiled before
+   * any checkpoint is thrown away at the first, and that would be in the first burst of load. After a
+   * restart they would all fall due as the log is replayed, and delay the first election.
    */
   private static final int EARLY_CHECKPOINTS = 4;
 
@@ -26,7 +27,7 @@ public final class CheckpointPolicy {
   private final IntSupplier limit;
   private final Budget.Account memory;
   private final Budget.Account records;
-  private int early = EARLY_CHECKPOINTS;
+  private int early;
   private long threshold;
   private long lastApplied;
   private long changedAt;
@@ -53,6 +54,7 @@ public final class CheckpointPolicy {
           done.accept(index);
         };
     changedAt = startedAt = loop.millis();
+    early = state.checkpointed() == 0 ? EARLY_CHECKPOINTS : 0;
     threshold = nextThreshold();
   }
 
