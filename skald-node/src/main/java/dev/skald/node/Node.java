@@ -78,7 +78,7 @@ final class Node {
 
   private static final Duration LAST_SECOND = Duration.ofSeconds(3);
 
-  /** What the slow start has let in takes about this long to finish. */
+  /** The backlog that a slow start has held takes about this long to clear. */
   private static final Duration AFTER_BACKLOG = Duration.ofSeconds(8);
 
   final NodeConfig config;
@@ -351,7 +351,7 @@ final class Node {
   }
 
   private void tickUntilOver(SlowStart slowStart, Reactor loop) {
-    slowStart.tick(host.leading() > 0, host.load().now().congested());
+    slowStart.tick(host.leading() > 0);
     if (slowStart.holdsBacklog()) {
       rushEndsAt = System.nanoTime() + AFTER_BACKLOG.toNanos();
     }
@@ -417,7 +417,8 @@ final class Node {
     return new CoreDivision(
         reactors,
         shardLoops,
-        new LightLoops(reactors.size(), shardLoops, host::turnsOn, this::loadOf), this::inColdRush);
+        new LightLoops(reactors.size(), shardLoops, host::turnsOn, this::loadOf),
+        this::inColdRush);
   }
 
   private void addMeters(Transport.Counters peers, CertificateWatch certificates) {

@@ -14,20 +14,13 @@ import java.util.function.Consumer;
  * interpreted code, and leave the compiler none. A trickle shows it the same methods.
  *
  * <p>The rest wait, which unlike a refusal costs nothing and brings no repeat. The HTTP server's
- * limit on memory bounds them. So for sagas and batches the rate falls again while the node is
- * congested, and it lasts until their backlog has gone. Refused clients would come back in waves,
- * long after the node had caught up. See journal/a-cold-rush.md.
+ * limit on memory bounds them.
  */
 final class SlowStart implements Core {
   static final int TICK_MILLIS = 20;
 
   private static final int DOUBLING_TICKS = 25;
-
-  /** A lane that has risen for this long, and has no backlog, has no limit any more. */
-  private static final int RISING_TICKS = 6 * DOUBLING_TICKS;
-
-  /** A backlog that lasts this long is plain overload, which calls for refusals. */
-  static final int MOST_TICKS = 1000;
+  private static final int DOUBLINGS = 6;
 
   /** The rate begins to rise once the node leads a shard, or else after this long. */
   private static final int ELECTION_TICKS = 50;
@@ -42,28 +35,9 @@ final class SlowStart implements Core {
   private record Waiting(int cost, Runnable submit) {}
 
   /** Each kind of request has one, so that a backlog of one kind holds up no other. */
-  private final class Lane {
+  private static final class Lane {
     final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     double credit = SAGA;
-
-    /** For how many ticks its rate has risen, less those for which it has fallen. */
-    int level;
-
-    void tick(int rise) {
-      level = Math.max(0, level + rise);
-      double allowance = weight * SAGA * Math.pow(2, (double) level / DOUBLING_TICKS);
-      credit = Math.min(credit, 0) + allowance;
-      release();
-    }
-
-    boolean isClear() {
-      return level >= RISING_TICKS && waiting.isEmpty();
-    }
-
-    void open() {
-      credit = Double.POSITIVE_INFINITY;
-      release();
-    }
 
     void release() {
       while (credit > 0 && !waiting.isEmpty()) {
@@ -80,7 +54,6 @@ final class SlowStart implements Core {
   private final Lane toOneObject = new Lane();
   private final Lane toMany = new Lane();
   private int ticks = -ELECTION_TICKS;
-  private boolean over;
 
   /** {@code weight} multiplies its rates. */
   SlowStart(Core core, int weight) {
@@ -89,37 +62,24 @@ final class SlowStart implements Core {
   }
 
   boolean over() {
-    return over;
+    return ticks >= DOUBLINGS * DOUBLING_TICKS;
   }
 
   /** Whether more requests wait than a few clients would send. */
   boolean holdsBacklog() {
-    return waiting() >= BACKLOG;
-  }
-
-  private int waiting() {
-    return starts.waiting.size() + toMany.waiting.size();
+    return starts.waiting.size() + toMany.waiting.size() >= BACKLOG;
   }
 
   /** Call it on the loop, until it is {@link #over}. */
-  void tick(boolean leads, boolean congested) {
+  void tick(boolean leads) {
     ticks = (leads ? Math.max(0, ticks) : ticks) + 1;
-    int rise = ticks > 0 ? 1 : 0;
-    boolean backlog = waiting() > 0;
-    if (ticks >= RISING_TICKS) {
-      toOneObject.open();
-    } else {
-      toOneObject.tick(rise);
-    }
-    for (Lane lane : List.of(starts, toMany)) {
-      // A lane that holds nothing back has not shown that the node could take more of it.
-      boolean hasRisen = lane.isClear();
-      lane.tick(congested && backlog ? -1 : hasRisen ? 0 : rise);
-    }
-    over = ticks >= MOST_TICKS || (starts.isClear() && toMany.isClear());
-    if (over) {
-      starts.open();
-      toMany.open();
+    double allowance =
+        over()
+            ? Double.POSITIVE_INFINITY
+            : weight * SAGA * Math.pow(2, Math.max(0.0, ticks) / DOUBLING_TICKS);
+    for (Lane lane : List.of(toOneObject, starts, toMany)) {
+      lane.credit = Math.min(lane.credit, 0) + allowance;
+      lane.release();
     }
   }
 

@@ -14,9 +14,10 @@ public final class CheckpointPolicy {
   private static final long OLDEST_MILLIS = 60_000;
 
   /**
-   * A new store's first few come early, at a size that doubles up to the limit. Code that is compiled before
-   * any checkpoint is thrown away at the first, and that would be in the first burst of load. After a
-   * restart they would all fall due as the log is replayed, and delay the first election.
+   * A new store's first few come early, at a size that doubles up to the limit. Code that is
+   * compiled before any checkpoint is thrown away at the first, and that would be in the first
+   * burst of load. After a restart they would all fall due as the log is replayed, and delay the
+   * first election.
    */
   private static final int EARLY_CHECKPOINTS = 4;
 

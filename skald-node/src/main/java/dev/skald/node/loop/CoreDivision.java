@@ -71,7 +71,8 @@ public final class CoreDivision implements Runnable {
    *
    * @param shardLoops how many of the first {@code loops} hold shards
    */
-  public CoreDivision(List<Reactor> loops, int shardLoops, LightLoops lightLoops, BooleanSupplier coldRush) {
+  public CoreDivision(
+      List<Reactor> loops, int shardLoops, LightLoops lightLoops, BooleanSupplier coldRush) {
     this.coldRush = coldRush;
     this.loops = loops;
     this.lightLoops = lightLoops;

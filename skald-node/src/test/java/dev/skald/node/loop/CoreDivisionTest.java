@@ -39,7 +39,10 @@ class CoreDivisionTest {
 
   private CoreDivision withShardLoops(int count) {
     return new CoreDivision(
-        loops.all, count, new LightLoops(2, count, loop -> turns[loop], loop -> loads[loop]), () -> rush);
+        loops.all,
+        count,
+        new LightLoops(2, count, loop -> turns[loop], loop -> loads[loop]),
+        () -> rush);
   }
 
   private static BitSet ownCores() {
