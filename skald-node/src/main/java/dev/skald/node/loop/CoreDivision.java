@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>While some loops lead far more than others, stores and the optimising compiler keep to the
  * cores of the {@link LightLoops}. While a cold node meets a rush of clients, that compiler keeps
- * to the last quarter of the cores. All other threads may use any core.
+ * to the last quarter of the cores: see journal/a-cold-rush.md. All other threads may use any core.
  *
  * <p>Loops that are kept from their cores stop being busy, and are then freed.
  */
