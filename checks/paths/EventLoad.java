@@ -29,6 +29,7 @@ public final class EventLoad {
     }
     long first = await(Long.parseLong(arguments[4]));
     Map<NodeThread, Long> before = nanosByThread(pids);
+    double wholeBefore = wholeMicros(pids);
     long began = System.nanoTime();
     long events = await(first + Long.parseLong(arguments[5])) - first;
     double perSecond = 1e9 * events / (System.nanoTime() - began);
@@ -37,7 +38,8 @@ public final class EventLoad {
       long nanos = thread.getValue() - before.getOrDefault(thread.getKey(), 0L);
       micros.merge(thread.getKey().kind(), nanos / 1e3 / events, Double::sum);
     }
-    double all = micros.values().stream().mapToDouble(each -> each).sum();
+    double all = (wholeMicros(pids) - wholeBefore) / events;
+    micros.put("ended", all - micros.values().stream().mapToDouble(each -> each).sum());
     System.out.printf("%.2f CPU-us, %.0f a second:", all - micros.get("compilers"), perSecond);
     micros.forEach((kind, each) -> System.out.printf(" %s %.2f", kind, each));
     System.out.println();
@@ -60,12 +62,21 @@ public final class EventLoad {
             String kind = kindOf(Files.readString(thread.resolve("comm")));
             nanos.put(new NodeThread(thread, kind), Long.parseLong(spent));
           } catch (IOException ended) {
-            // No thread that serves events ends.
+            // Its time is still in the whole.
           }
         }
       }
     }
     return nanos;
+  }
+
+  /** It includes the threads that have ended, as a loop's may. */
+  private static double wholeMicros(List<String> pids) throws IOException {
+    double micros = 0;
+    for (String pid : pids) {
+      micros += Usage.whole(pid);
+    }
+    return micros;
   }
 
   private static String kindOf(String thread) {

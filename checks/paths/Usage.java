@@ -37,7 +37,7 @@ record Usage(double time, double nodes, double driver, double compilers) {
     return last;
   }
 
-  private static double whole(String pid) throws IOException {
+  static double whole(String pid) throws IOException {
     return micros(Files.readString(Path.of("/proc", pid, "stat")));
   }
 
