@@ -16,4 +16,4 @@
 
 **Test.** `checks/finds/narrow-window-undoes-tree`.
 
-**Open.**
+**Fix.** The narrow window is reverted. A step can't know how much of the deadline its plan's later steps need. A refused start can be repeated, and an undone saga can't, so the old bug is the lesser.

@@ -6,7 +6,7 @@
 
 **Cause** (confirmed in the simulation). The window is 256 children a shard, whatever they cost. Those nodes ran 2,000 a second, so nine shards' windows held a second of work. Admission refuses starts once queues hold over 50 ms.
 
-**Fix.** While the host has no room, the window narrows towards 16, and it widens again when it has. A step keeps the whole window unless it is on course to end in half of its time, so that others' overload can't undo a tree. Undos always keep it.
+**Open.** One fix was built (636c37bea and d3967fb5d), and reverted because it [got sound sagas undone](narrow-window-undoes-tree.md). While the host had no room, the window narrowed towards 16. A step kept the whole window unless it was on course to end in half of its time. `CostlyWorkTest` expects the failure.
 
 | | before | after |
 | --- | --- | --- |
@@ -14,6 +14,6 @@
 | The tree's time, s | 51 | 67, 53, 40 |
 | `CostlyWorkTest`, with children of 5 ms: checkouts refused from the third second on | 95% | none |
 
-The machine's other cores were overloaded, so the times say little. Those runs narrowed the window only while the host was congested. After other changes, that refused 16% of the checkouts in `CostlyWorkTest`. We suppose that the queue stood on another host, while the parent's was only busy. The check has not run with the present rule.
+The machine's other cores were overloaded, so the times say little. Those runs narrowed the window only while the host was congested. After other changes, that refused 16% of the checkouts in `CostlyWorkTest`. We suppose that the queue stood on another host, while the parent's was only busy. 
 
-**What is left.** In the one run in which we timed them, all the refusals came in the first 5 s. The nodes were cold, and the first wide steps of a shard each take a share that is right only for those that have come so far. Beginning every step narrow would mend that, but a step of 100 slow children would then need three round trips in place of one. We did not build it.
+**What that fix left.** In the one run in which we timed them, all the refusals came in the first 5 s. The nodes were cold, and the first wide steps of a shard each take a share that is right only for those that have come so far. Beginning every step narrow would mend that, but a step of 100 slow children would then need three round trips in place of one. We did not build it.

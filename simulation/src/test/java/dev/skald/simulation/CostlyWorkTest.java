@@ -9,6 +9,7 @@ import dev.skald.core.request.ResultCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.json.Json;
 import dev.skald.simulation.Shop.Period;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,7 +127,7 @@ class CostlyWorkTest {
   }
 
   @Test
-  void aWideStepOfThemGetsNoOtherStartRefused() {
+  void aWideStepOfThemShouldGetNoOtherStartRefused() {
     Shop shop = shopWithCrowd(Duration.ofMinutes(5));
     Shop.Stream checkouts = shop.checkouts(shop::anyKey, shop::anyKey, 0).rate(50);
     shop.run(3);
@@ -134,8 +135,11 @@ class CostlyWorkTest {
     assertThat(statusOfCrowd(shop)).isEqualTo("running");
     shop.run(8);
 
-    assertThat(checkouts.refusedShare(period)).as("%s", checkouts).isZero();
     assertThat(statusOfCrowd(shop)).isEqualTo("completed");
+    OpenBug.expect(
+        "a wide step of costly children gets other starts refused",
+        () -> assertThat(checkouts.refusedShare(period)).as("%s", checkouts).isZero(),
+        () -> assertThat(checkouts.refusedShare(period)).isGreaterThan(0.1));
   }
 
   @Test

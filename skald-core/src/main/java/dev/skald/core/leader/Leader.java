@@ -442,7 +442,6 @@ public final class Leader {
     objects.tick(inbox.eventsPileUp());
     calls.tick(outbox.silenceMillis());
     sagas.tick();
-    sagas.noteLoad(context.env.load().now());
     indexes.tick();
     buildChange.tick();
     context.states.save();

@@ -51,7 +51,7 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
   void advance(RunningSaga saga, int index) {
     Branch branch = saga.branches.get(index);
     ChildRows children = childrenOf(saga, index);
-    int share = window.join(saga.keyOf(index), children.count(), hasTimeToSpare(saga, children));
+    int share = window.join(saga.keyOf(index), children.count());
     if (branch.state() == Branch.State.PENDING) {
       while (children.count(State.STARTED) < share && children.count(State.QUEUED) > 0) {
         startNext(saga, index, children);
@@ -75,15 +75,6 @@ record Family(TurnContext context, Outbox outbox, SagaJournal journal, ChildWind
     if (children.count(State.STARTED) + children.count(State.TOLD) == 0) {
       window.leave(saga.keyOf(index));
     }
-  }
-
-  /** Undos never have. A step has while it is on course to end in half the time that it had. */
-  private boolean hasTimeToSpare(RunningSaga saga, ChildRows children) {
-    if (saga.status != SagaRow.Status.RUNNING) {
-      return saga.status == SagaRow.Status.FINISHING;
-    }
-    double used = (double) (context.passed() - saga.phaseAt) / (saga.deadline() - saga.phaseAt);
-    return 2 * used * children.count() <= children.started();
   }
 
   private void startNext(RunningSaga saga, int index, ChildRows children) {

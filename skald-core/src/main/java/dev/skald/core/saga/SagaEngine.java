@@ -23,7 +23,6 @@ import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.request.Search;
-import dev.skald.core.scheduler.Load;
 import dev.skald.core.state.Key;
 import dev.skald.core.state.Rows;
 import dev.skald.core.state.Table;
@@ -675,11 +674,6 @@ public final class SagaEngine {
     store.tick();
     admission.tick();
     waiters.tick(store);
-  }
-
-  /** Call it at each tick, so that wide steps can make way for other work. */
-  public void noteLoad(Load host) {
-    machine.family.window().tick(host);
   }
 
   private RunningSaga running(Address address) {
