@@ -14,6 +14,7 @@
 
 **Siblings,** read. Past the point of no return a step always has "time to spare", and nested steps get one place each. `wide-tree-shuts-out-others` failed in one run on crowded cores for that reason or another: after 151 s its root had decided, and had 95 of 100 children left.
 
-**Test.** `checks/finds/narrow-window-undoes-tree`.
 
 **Fix.** The narrow window is reverted. A step can't know how much of the deadline its plan's later steps need. A refused start can be repeated, and an undone saga can't, so the old bug is the lesser.
+
+**Test.** After the revert, the check failed once on cores that were six times oversubscribed, with 13 s again. On two cores with priority it passed in 3 s, beside 84efea080's 2 s.
