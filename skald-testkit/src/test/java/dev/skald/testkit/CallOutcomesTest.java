@@ -1018,6 +1018,63 @@ class CallOutcomesTest {
         .doesNotContain("not charged");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"async", "async afterwards", "swapped", "allOf", "either"})
+  void howeverItReachesTheResult(String style) {
+    BinaryOperator<CompletableFuture<String>> resultOf =
+        (timed, charge) ->
+            switch (style) {
+              case "async" -> timed.thenCombineAsync(after(3500), String::concat, Runnable::run);
+              case "async afterwards" ->
+                  timed
+                      .thenCombine(after(3500), String::concat)
+                      .thenApplyAsync(String::trim, Runnable::run);
+              case "swapped" -> after(3500).thenCombine(timed, String::concat);
+              case "allOf" ->
+                  CompletableFuture.allOf(timed, after(3500)).thenApply(both -> timed.join());
+              default ->
+                  charge
+                      .applyToEither(timed, first -> first)
+                      .thenCombine(after(3500), String::concat);
+            };
+
+    assertThat(saleWithTimer(CompletableFuture::copy, resultOf)).doesNotContain("not charged");
+  }
+
+  @Test
+  void orIfTheTimerIsOnAnAsyncStage() {
+    assertThat(
+            saleWithTimer(
+                charge -> charge.thenApplyAsync(String::trim, Runnable::run),
+                (timed, charge) -> timed.thenCombine(after(3500), String::concat)))
+        .doesNotContain("not charged");
+  }
+
+  @Test
+  void orOnOneThatTheJdkHasCopied() {
+    assertThat(
+            saleWithTimer(
+                charge -> CompletableFuture.anyOf(charge).thenApply(String::valueOf),
+                (timed, charge) -> timed.thenCombine(after(3500), String::concat)))
+        .doesNotContain("not charged");
+  }
+
+  @Test
+  void aTimerOnALookUpBarsNoResult() {
+    answers("/charge", SLOW);
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> rate =
+              attempt.fetch(() -> "rate").thenApply(String::trim).toCompletableFuture();
+          CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
+          assertThat(rate.complete("no rate")).isTrue();
+          return CompletableFuture.allOf(rate, charge).thenApply(both -> charge.join());
+        };
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(seen).containsExactly("/charge");
+  }
+
   @Test
   void aTimerDoesNoHarmIfTheActionStillWaitsForTheAnswer() {
     saleWithTimer(CompletableFuture::copy, (timed, charge) -> timed.thenCompose(slow -> charge));
@@ -1029,7 +1086,7 @@ class CallOutcomesTest {
   void aTimerOnTheActionsOwnFutureShouldGiveNoResultEither() {
     String sale =
         saleWithTimer(
-            charge -> CompletableFuture.anyOf(charge).thenApply(String::valueOf),
+            charge -> CompletableFuture.completedFuture("").thenCombine(charge, String::concat),
             (timed, charge) -> timed.thenCombine(after(3500), String::concat));
 
     OpenBug.expect(

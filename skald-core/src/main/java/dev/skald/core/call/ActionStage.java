@@ -51,7 +51,11 @@ final class ActionStage<T> extends CompletableFuture<T> {
   @Override
   public <U> CompletableFuture<U> thenCompose(
       Function<? super T, ? extends CompletionStage<U>> fn) {
-    return derive(next -> super.thenCompose(value -> next.await(next.run(() -> fn.apply(value)))));
+    return derive(
+        next -> {
+          next.awaitUnknown();
+          return super.thenCompose(value -> next.await(next.run(() -> fn.apply(value))));
+        });
   }
 
   @Override

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ final class AttemptHandle implements Attempt {
   /** A call that was made as a read has no undo, so no effect may follow. */
   private final boolean mayHandOver;
 
-  private final AtomicLong stages = new AtomicLong();
+  private final StageOrigin.Family stages = new StageOrigin.Family();
 
   /** Its trail has the effect from the moment that this attempt asks for it. */
   private Repeats repeats;
@@ -149,11 +148,10 @@ final class AttemptHandle implements Attempt {
               "The action returned a result, but its request or blocking call has not succeeded. Wait for it, and pass attempt.http a reader to accept an answer such as 404");
     } else if (!ofUndo
         && effect.stands()
-        && result != null
-        && result.gaveUpOn(requireNonNull(effectStage).origin())) {
+        && requireNonNull(effectStage).origin().mayBeReplacedIn(result)) {
       objection =
           effect.retryFor(
-              "The action's result comes of a stage that it ended before the answer, as by a time-out. Wait for the stage of attempt.http or attempt.blocking, and give the step a time limit");
+              "The action's result may come of a stage that it ended before the answer, as by a time-out. Chain to the stage of attempt.http or attempt.blocking itself, with no Async method, and give the step a time limit");
     }
   }
 
