@@ -1,6 +1,7 @@
 package dev.skald.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skald.api.Added;
 import dev.skald.api.App;
@@ -14,6 +15,7 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,28 @@ class FirstValuesTest {
     assertThat(read("ada", "bonus")).isEqualTo(100);
   }
 
+  record Kept(long cents, @Added("100") long bonus) {}
+
+  @Test
+  void anUpgradeMayStateTheFirstValueAfterASettingHasChanged() {
+    Sim.explore(
+        10,
+        () -> bank(new Plain(0)),
+        sim -> {
+          sim.send(new Plain.Add(5), "ada");
+          sim.upgrade(bank(new Bonus(0, 100)));
+          sim.settle();
+          sim.forceDeploy(bank(new Bonus(0, 8))).finish();
+          sim.settle();
+
+          assertThatThrownBy(() -> sim.upgrade(bank(new Pinned(0, 8))))
+              .hasMessageContaining("at /bonus");
+          sim.upgrade(bank(new Kept(0, 8)));
+
+          assertThat(sim.state(Kept.class, "ada").bonus).isEqualTo(100);
+        });
+  }
+
   record Pots(Map<String, Optional<Plain>> pots) {
     @Exposed
     record Open() implements Event<Pots> {
@@ -143,6 +167,28 @@ class FirstValuesTest {
 
     restartWith(BonusPots.giving(7));
     assertThat(read("ada", "bonus")).isEqualTo(100);
+  }
+
+  record Capped(long cents, Optional<Long> cap) {}
+
+  record CappedPots(Map<String, Optional<Capped>> pots) {}
+
+  @Test
+  void aSettingThatFillsPartOfTheInitialStateShouldChangeNothingEither() {
+    restartWith(bank(new Pots(Map.of())));
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    byte[] open = Json.write(new Pots.Open());
+    cluster.ask(cluster.node(0), Request.invoke("wallet", "ada", "open", open, ""));
+    restartWith(bank(new CappedPots(Map.of())));
+    assertThat(read("ada", "cents")).isEqualTo(5);
+    long first = read("ada", "cap");
+
+    restartWith(bank(new CappedPots(Map.of("a/\"b", Optional.of(new Capped(0, Optional.of(7L)))))));
+
+    OpenBug.expect(
+        "a field that was first empty takes the value that a setting puts in the initial state",
+        () -> assertThat(read("ada", "cap")).isEqualTo(first),
+        () -> assertThat(read("ada", "cap")).isEqualTo(7));
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.skald.model.catalog.Filing;
 import dev.skald.model.catalog.ObjectModel;
 import dev.skald.model.catalog.StateHistory;
 import dev.skald.model.catalog.StateReader;
+import dev.skald.model.deploy.Schema;
 import dev.skald.model.value.UnknownFields;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
@@ -62,6 +63,13 @@ public final class StateReaders {
           (key, history) -> rows.put(key, new Row.Raw(history.writeTo(new Output(256)).toBytes())));
       unsaved.clear();
     }
+  }
+
+  /** The states whose history matters to this build, with the defaults that they get here. */
+  public Schema asRead() {
+    Schema schema = Schema.empty();
+    readers.values().forEach(reader -> reader.describeIn(schema));
+    return schema;
   }
 
   public Object read(ObjectModel model, int version, byte[] stored, @Nullable UnknownFields read) {

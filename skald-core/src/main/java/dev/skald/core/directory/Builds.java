@@ -453,8 +453,9 @@ public final class Builds {
       throw new Failure(ResultCode.CONFLICT, String.join(" ", unroutable));
     }
     Set<String> obstacles = new LinkedHashSet<>(allWritten.unreadableBy(word.build().schema()));
+    Schema asRead = context.states.asRead();
     for (Manifest running : buildsOf(counted)) {
-      obstacles.addAll(running.defaultsChangedIn(word.build(), allWritten));
+      obstacles.addAll(running.defaultsChangedIn(word.build(), allWritten, asRead));
       obstacles.addAll(allWritten.fieldsHiddenBy(running.schema(), word.build().schema()));
     }
     if (!obstacles.isEmpty() && !word.force()) {

@@ -2,6 +2,7 @@ package dev.skald.model.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.RecordField;
 import dev.skald.model.json.ShownFields;
@@ -65,6 +66,11 @@ public final class StateReader {
   /** Whether it would do anything otherwise than its {@link ObjectModel}. */
   public boolean differs() {
     return first.anyDiffer() || !lacked.isEmpty();
+  }
+
+  /** Adds the state to {@code schema}, with the defaults that this gives. */
+  public void describeIn(Schema schema) {
+    schema.addAsRead(model.name(), model.codec(), first);
   }
 
   /** As {@link ObjectModel#read(int, byte[], UnknownFields)}. */

@@ -65,10 +65,13 @@ final class Defaults {
   private Defaults() {}
 
   static List<String> notesOf(ValueCodec codec) {
+    return notesOf(codec.model(), codec.initial() == null ? null : codec.write(codec.initial()));
+  }
+
+  /** {@code initial} is a state's, as it is stored. */
+  static List<String> notesOf(StoredType type, byte @Nullable [] initial) {
     Defaults defaults = new Defaults();
-    JsonNode initial =
-        codec.initial() == null ? null : treeOf(Stored.json(codec.write(codec.initial())));
-    defaults.findFields(codec.model(), initial, "");
+    defaults.findFields(type, initial == null ? null : treeOf(Stored.json(initial)), "");
     List<String> notes = new ArrayList<>();
     defaults.hashes.forEach((place, hash) -> notes.add(MARK + place + MARK + hex(hash)));
     return notes;

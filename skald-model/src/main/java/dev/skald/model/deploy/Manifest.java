@@ -78,10 +78,15 @@ public record Manifest(int format, SortedSet<String> parts, Schema schema) {
    * since some of what is {@code written} was stored, a sentence each.
    */
   public List<String> defaultsChangedIn(Manifest next, Schema written) {
+    return defaultsChangedIn(next, written, Schema.empty());
+  }
+
+  /** The same, given the states that a shard {@linkplain Schema#addAsRead reads otherwise}. */
+  public List<String> defaultsChangedIn(Manifest next, Schema written, Schema asRead) {
     // Earlier releases do not describe their defaults.
     return Math.min(format, next.format) < Format.V7
         ? List.of()
-        : written.defaultsChangedBy(schema, next.schema);
+        : written.defaultsChangedBy(schema, asRead, next.schema);
   }
 
   /**

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
+import dev.skald.model.value.FirstValues;
+import dev.skald.model.value.ValueCodec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -140,6 +142,19 @@ public record Schema(
       }
     }
     values.put(what, new Value(use, versions, initial));
+  }
+
+  /** Adds a type's state, whose defaults are those {@code first} values that a shard has kept. */
+  public void addAsRead(String objectType, Codec<?> codec, FirstValues first) {
+    add(stateOf(objectType), Use.STATE, codec);
+    List<SortedSet<String>> initial = requireNonNull(values.get(stateOf(objectType))).initial;
+    for (int version = 0; version < initial.size(); version++) {
+      ValueCodec then = codec.earlier(version).stored();
+      if (then.initial() != null) {
+        initial.get(version).removeIf(Defaults::isNote);
+        initial.get(version).addAll(Defaults.notesOf(then.model(), first.initial(version)));
+      }
+    }
   }
 
   /**
@@ -345,9 +360,10 @@ public record Schema(
 
   /**
    * Why {@code build} would read what has been written in these forms otherwise than {@code
-   * running} does, though it can read it.
+   * running} does, though it can read it. A field may also be given what it has in {@code asRead},
+   * since a setting may have changed the running build's default, and not what the shards give.
    */
-  List<String> defaultsChangedBy(Schema running, Schema build) {
+  List<String> defaultsChangedBy(Schema running, Schema asRead, Schema build) {
     List<String> reasons = new ArrayList<>();
     build.values.forEach(
         (what, next) -> {
@@ -360,12 +376,17 @@ public record Schema(
                 written(what).get(version).stream()
                     .map(id -> new Defaults.Version(shapes, id, Set.of()))
                     .toList();
+            Defaults.Version after = build.version(what, version);
+            SortedSet<String> changed =
+                Defaults.changed(running.version(what, version), after, stored);
+            if (asRead.written(what).equals(running.written(what))) {
+              changed.retainAll(Defaults.changed(asRead.version(what, version), after, stored));
+            }
             add(
                 reasons,
                 "It changes what stored values get for an added field of %s at %s. Give that field its former value with @Added, or add a migration.",
                 what,
-                Defaults.changed(
-                    running.version(what, version), build.version(what, version), stored));
+                changed);
           }
         });
     return reasons;

@@ -114,6 +114,24 @@ public final class FirstValues {
     return all;
   }
 
+  /** That version's initial state as it is stored, but with the first values. */
+  public byte[] initial(int version) {
+    ValueCodec then = codec.codecOf(version);
+    String own = textOf(then.write(requireNonNull(then.initial())));
+    return stored(version, walk(then.model(), own, String.valueOf(version), this::putFirst));
+  }
+
+  private void putFirst(Struct record, String place, List<Member> members) {
+    for (Field field : record.fields()) {
+      String head = headOf(field);
+      String first = all.get(place + STEP + head);
+      if (first != null) {
+        members.removeIf(member -> member.name().equals(field.name()));
+        members.add(new Member(field.name(), head, first));
+      }
+    }
+  }
+
   public boolean anyDiffer() {
     return !differing.isEmpty();
   }
@@ -128,8 +146,12 @@ public final class FirstValues {
     int version = Stored.version(stored, 0);
     String whole =
         walk(codec.codecOf(version).model(), textOf(stored), String.valueOf(version), this::fill);
-    return Stored.header(new Output(stored.length + 64), version)
-        .raw(whole.getBytes(UTF_8))
+    return stored(version, whole);
+  }
+
+  private static byte[] stored(int version, String json) {
+    return Stored.header(new Output(json.length() + 64), version)
+        .raw(json.getBytes(UTF_8))
         .toBytes();
   }
 
