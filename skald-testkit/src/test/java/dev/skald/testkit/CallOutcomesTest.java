@@ -1083,6 +1083,20 @@ class CallOutcomesTest {
   }
 
   @Test
+  void norShouldItIfThatWaitIsAsync() {
+    String sale =
+        saleWithTimer(
+            CompletableFuture::copy,
+            (timed, charge) -> timed.thenComposeAsync(slow -> charge, Runnable::run));
+
+    assertThat(sale).doesNotContain("not charged");
+    OpenBug.expect(
+        "a sound result with no lineage is refused once a timer has fired",
+        () -> assertThat(seen).containsExactly("/charge"),
+        () -> assertThat(seen).containsExactly("/charge", "/charge"));
+  }
+
+  @Test
   void aTimerOnTheActionsOwnFutureShouldGiveNoResultEither() {
     String sale =
         saleWithTimer(
