@@ -39,7 +39,8 @@ Other changes had landed between the two. The first run took 11.0 cores and was 
 | LZ4 on the leaders | 2.4 | 2.8 |
 | The gateway's groups and frames | 1.7 | 1.3 |
 
-In those profiles a checkout's starts and steps took 7.0% before and 7.4% after, which is about how much every unchanged part's share rose.
+**Checkouts are no dearer.** At 30,000 a second on the same cores of a busy machine, one took 308 and 319 CPU-µs with these changes, and 316 in the one run without them. All three missed a p99 of 100 ms.
+Their log grew by 5%, since a compressed journal shares no text with the rest of its batch, and their stores wrote 4% less.
 
 ## What we kept
 
