@@ -213,6 +213,9 @@ final class Market {
   /** What the provider answers to the read that a "vetted" sale can do without, or 0 to hang. */
   int historyStatus = 200;
 
+  /** How long that answer takes. */
+  long historyMillis;
+
   /** How long the {@link Screen} takes, which a "screened" sale asks first. */
   LongSupplier screenMillis = () -> 20;
 
@@ -223,6 +226,7 @@ final class Market {
   long unreachableUntil;
 
   int refunds;
+  int histories;
   int mostInFlight;
 
   private final RandomGenerator random;
@@ -468,14 +472,24 @@ final class Market {
     return answer;
   }
 
+  private CompletionStage<Http.Response> history() {
+    histories++;
+    CompletableFuture<Http.Response> answer = new CompletableFuture<>();
+    int status = historyStatus;
+    if (status != 0 && historyMillis == 0) {
+      answer.complete(FakeResponse.status(status));
+    } else if (status != 0) {
+      time.afterMillis(historyMillis, () -> answer.complete(FakeResponse.status(status)));
+    }
+    return answer;
+  }
+
   private CompletionStage<Http.Response> deliver(Http.Request request) {
     if (request.uri().getPath().equals(DEBITS)) {
       return new CompletableFuture<>();
     }
     if (request.uri().getPath().equals(HISTORY)) {
-      return historyStatus == 0
-          ? new CompletableFuture<>()
-          : CompletableFuture.completedFuture(FakeResponse.status(historyStatus));
+      return history();
     }
     if (now() >= heldUntil) {
       return serve(request);

@@ -36,6 +36,22 @@ class OptionalReadsTest {
     assertThat(market.p99(began, began + 20_000)).as("%s", market).isLessThan(1500);
   }
 
+  /** Other sagas may wait for the same read, so those that were cut short must not close it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void readsThatOutlastTheirSagasAreStillSent(int inFlight) {
+    Market market = new Market(seed, 1, 1, Duration.ofSeconds(5), 0, inFlight);
+    market.type = "vetted";
+    market.rate = 150;
+    market.run(5);
+    market.historyMillis = 1500;
+    market.run(15);
+    int before = market.histories;
+    market.run(4);
+
+    assertThat(market.histories - before).isGreaterThan(4 * 150 * 3 / 4);
+  }
+
   /** They need 25 permits while they are wanted, and would take 200 until their time-outs. */
   @Test
   void readsThatHangGiveUpTheirPermitsWithTheirSagas() {

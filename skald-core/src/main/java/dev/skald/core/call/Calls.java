@@ -334,7 +334,10 @@ public final class Calls implements CallIntake {
     if (gate.stops(choice, flight, ranAt, listener)) {
       return;
     }
-    if (flight.onlyReads && call.onlyReads() && call.purpose() == Call.Purpose.STEP) {
+    if (flight.onlyReads
+        && throttle.limitsInFlight
+        && call.onlyReads()
+        && call.purpose() == Call.Purpose.STEP) {
       // A saga that has outlived its deadline is waiting for something else, and still wants it.
       long left = listener.deadline(call) - context.passed();
       flight.wantFor(left > 0 ? left + ServicePace.HOLD_UP_MILLIS : Long.MAX_VALUE);

@@ -63,6 +63,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
   /** For how long anyone wants its answer. */
   private long wantedMillis = Long.MAX_VALUE;
 
+  /** Whether it failed only by outlasting that, which says nothing of its service. */
+  boolean cutShort;
+
   /** Its place in its leader's list. */
   int index;
 
@@ -436,9 +439,8 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
       return new Ending.Refused(
           Failure.shorten(refusal.getMessage()), refusal.isKeyChecked(), doubt);
     }
-    // An answer that takes longer than a saga waits may be quick enough for its service.
-    boolean unwanted = loop.millis() - launchedAt >= wantedMillis;
-    boolean overloaded = (timedOut || metOverload()) && !unwanted;
+    cutShort = loop.millis() - launchedAt >= wantedMillis;
+    boolean overloaded = (timedOut || metOverload()) && !cutShort;
     boolean harmless = onlyReads || sentNothing();
     Ending.Failed failed = Ending.failed(cause, overloaded, !earlierInDoubt() && harmless);
     return earlierInDoubt() && !onlyReads && Ending.saysNotSent(cause)
@@ -454,7 +456,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     return onlyReads ? null : against(refusal);
   }
 
-  /** Before it is marked, cuts its time-out short, so that it soon frees its permit and thread. */
+  /** Before it is marked, cuts its time-out short, so that it soon frees its permit. */
   void wantFor(long millis) {
     wantedMillis = millis;
   }

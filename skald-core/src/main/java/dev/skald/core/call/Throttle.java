@@ -57,6 +57,7 @@ final class Throttle {
   /** Only for a service with declared limits. They add to the pace, and never replace it. */
   final @Nullable Permits permits;
 
+  final boolean limitsInFlight;
   final Pacer pacer;
   final ServiceAdmission admission;
   final BodyBudget bodies;
@@ -119,6 +120,7 @@ final class Throttle {
     ServiceModel model = calls.model;
     int perSecond = model == null ? 0 : model.service().maxPerSecond();
     int atOnce = model == null ? 0 : model.service().maxInFlight();
+    limitsInFlight = atOnce > 0;
     permits = perSecond == 0 && atOnce == 0 ? null : new Permits(context, service);
     // Probes may use a tenth of the shard's share of a declared rate.
     long probeMillis =
@@ -129,7 +131,7 @@ final class Throttle {
                 PROBE_MILLIS,
                 10 * PROBE_MILLIS);
     // Those that hang keep their permits.
-    probes = new Window.Probes(probeMillis, atOnce == 0 ? ServicePace.HOLD_UP_MILLIS : 1000);
+    probes = new Window.Probes(probeMillis, limitsInFlight ? 1000 : ServicePace.HOLD_UP_MILLIS);
     long now = context.loop.millis();
     double share = context.shard.share();
     pacer =
@@ -523,9 +525,13 @@ final class Throttle {
     inFlight--;
     lastAction = flight.call().action();
     if (!flight.untried) {
-      pacer.retryEnded(flight.risk, ending instanceof Ending.Failed);
+      pacer.retryEnded(flight.risk, ending instanceof Ending.Failed && !flight.cutShort);
     }
-    flight.window.ended(flight.markedAt, now, flight.weight, ending);
+    if (flight.cutShort) {
+      flight.window.left(flight.markedAt, flight.weight);
+    } else {
+      flight.window.ended(flight.markedAt, now, flight.weight, ending);
+    }
     bodies.addRecord(-flight.weight);
     if (flight.address != null) {
       boolean overloaded =

@@ -216,9 +216,25 @@ final class Window {
   }
 
   void ended(long began, long now, int weight, Ending ending) {
+    judge(began, now, ending);
+    left(began, weight);
+  }
+
+  /** A call is no longer in flight, whether or not it has shown anything of the service. */
+  void left(long began, int weight) {
     bytes -= BYTES_PER_CALL + weight;
     if (began <= writtenOffAt) {
       writtenOff--;
+      return;
+    }
+    if (--inFlight < 0) {
+      throw new IllegalStateException("More calls have ended than began");
+    }
+    sumOfStarts -= began;
+  }
+
+  private void judge(long began, long now, Ending ending) {
+    if (began <= writtenOffAt) {
       if (!(ending instanceof Ending.Failed)) {
         limit++;
         learn(now - began, now);
@@ -246,10 +262,6 @@ final class Window {
       }
       learn(now - began, now);
     }
-    if (--inFlight < 0) {
-      throw new IllegalStateException("More calls have ended than began");
-    }
-    sumOfStarts -= began;
   }
 
   private void narrow(double calls) {
