@@ -69,12 +69,12 @@ Its return is paced only until as many calls have come as went missing, and a te
 | Bursts of four to six times the rate, with lulls of 0.8 s | Waits of over 2 s | Served | Served |
 | A lull of 4 s, and then a batch of four times what went missing | Not run | Served | Served |
 
-**We kept it.** `surge` has no gap, so it runs the same code as before. The price is that a true lull of 3 s or more, and then over twice the rate, looks the same as a cut. That load waits for up to about the lull's length.
+`surge` has no gap, and passed. But a true lull, and then over twice the rate, looks the same as a cut, and we guessed that such a load would only wait.
+An independent tester (`rush-after-lull-is-refused`) ran 100 sagas a second, a lull of 12 s, and then 300 a second with a deadline of 5 s. With no fault at all, 802 of 3,001 were refused and 8 undone.
+**We took it out again.** It is in c5670d814. The two histories are the same to the cluster, so only a client that declares its request's age could tell them apart.
 
 It first began after 1 s. The driver's search for the highest rate sleeps for 2 s between steps, and load tests in general do, so we moved it to the length of an outage. A shorter gap only keeps the rate from fading.
 Late calls must count as calls: without that, a lull was noticed only after the rate had faded, and a sound load was held to 500 a second of 800.
-
-A cut of only some clients is still not paced. It looks like an ordinary dip, which must not delay the rush after it.
 
 ## Later: a declared rate
 

@@ -3,7 +3,7 @@ package dev.skald.core.pace;
 /** One shard's new calls a second to one service: a moving average of its calm seconds. */
 final class NormalRate {
   /** A shard is idle after two seconds or more with no call, in which it expected this many. */
-  static final int MISSED_WHEN_IDLE = 12;
+  private static final int MISSED_WHEN_IDLE = 12;
 
   /** An earlier leader's rate is taken to rest on this many calls, or seconds if that is more. */
   private static final double INHERITED_CALLS = 9;
@@ -47,11 +47,6 @@ final class NormalRate {
     return perSecond * seconds;
   }
 
-  void forget() {
-    perSecond = seconds = 0;
-    calmSecondsNeeded = YOUNG_SECONDS;
-  }
-
   void skipSecond() {
     pending = NONE;
   }
@@ -68,7 +63,8 @@ final class NormalRate {
   void addSecond(int calls, double mostSeconds) {
     missed = calls == 0 ? missed + perSecond : 0;
     if (pending == 0 && (missed >= MISSED_WHEN_IDLE || evidence() < FADED)) {
-      forget();
+      perSecond = seconds = 0;
+      calmSecondsNeeded = YOUNG_SECONDS;
     } else if (pending > 0 || (pending == 0 && seconds > 0)) {
       seconds = Math.min(seconds + 1, mostSeconds);
       perSecond += (pending - perSecond) / seconds;

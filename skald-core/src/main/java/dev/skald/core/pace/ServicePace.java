@@ -113,7 +113,6 @@ public final class ServicePace {
   private double burstRate;
 
   private final Origins origins = new Origins();
-  private Absence absence;
 
   /** The rate at which this second's late calls arose. */
   private double lateRate;
@@ -171,7 +170,6 @@ public final class ServicePace {
   ServicePace(double phase, long now) {
     this.phase = phase;
     ceiling = new Ceiling(now);
-    absence = new Absence(now);
     secondEnd = now + 1000;
     advancedAt = plannedAt = now;
   }
@@ -187,7 +185,6 @@ public final class ServicePace {
 
   /** Counts a call that comes so much later than it would have. */
   void late(Member member, long millis, long now) {
-    absence.called(now);
     member.lateCalls++;
     lateRate =
         Math.max(lateRate, origins.add(Math.floorDiv(now - millis - secondsOffset(), 1000), 1));
@@ -227,7 +224,6 @@ public final class ServicePace {
   }
 
   void join(Member member, long now) {
-    absence = members.isEmpty() ? new Absence(now) : absence;
     secondEnd = members.isEmpty() ? now + 1000 : secondEnd;
     burstRate = members.isEmpty() ? 0 : burstRate * (1 + member.share / share);
     members.add(member);
@@ -264,7 +260,6 @@ public final class ServicePace {
     double base = Math.max(rate, burstRate);
     boolean wide =
         afterOutage
-            || absence.isOutage()
             || (lateAfterOutage && !recovering)
             || ((refusing || refused) && normal < share * SMALL);
     double most = base * (wide ? CEILING_AFTER_OUTAGE : CEILING);
@@ -273,20 +268,14 @@ public final class ServicePace {
     long passed = Math.max(0, now - advancedAt);
     failures = Math.min(failures + perMilli * passed, perMilli * HOLD_UP_MILLIS);
     advancedAt += passed;
-    if (demanded > 0) {
-      absence.called(now);
-    }
     demand += demanded;
     demandSinceFault += demanded;
     expectedSinceFault += usual() * passed / 1000;
     if (recovering && demanded > 0 && now >= firmUntil) {
       // No fault explains more calls than it kept away, give or take three standard deviations.
       if (demandSinceFault > BURST * expectedSinceFault + 3 * Math.sqrt(expectedSinceFault)) {
-        burstRate =
-            absence.isOutage()
-                ? absence.rateSince(demandSinceFault, now)
-                : usual() * demandSinceFault / Math.max(1, expectedSinceFault);
-        endRecovery();
+        burstRate = usual() * demandSinceFault / Math.max(1, expectedSinceFault);
+        recovering = afterOutage = false;
       }
     }
   }
@@ -394,10 +383,6 @@ public final class ServicePace {
     for (Member member : members) {
       backlog |= member.backlog.waits();
     }
-    // With a fault or a backlog, it is those that keep calls away.
-    if (applies && absence.shows(normal, now) && (absence.isOutage() || !recovering) && isClear()) {
-      awaitClients(now);
-    }
     disturbed |= recovering || refusing;
     if (now >= secondEnd) {
       endSecond(backlog, now);
@@ -410,32 +395,8 @@ public final class ServicePace {
         backlog && normal >= Ceiling.FEW && now < endsAt + (faultsBacklog ? LONGEST_MILLIS : 0);
     backlogAt = faultsBacklog ? now : backlogAt;
     if (recovering && (now >= end() || !applies)) {
-      endRecovery();
+      recovering = afterOutage = false;
     }
-  }
-
-  private void endRecovery() {
-    recovering = afterOutage = false;
-    absence.end();
-  }
-
-  /** An absence is a fault, but only a guess, so it never holds more calls than went missing. */
-  private void awaitClients(long now) {
-    boolean awaited = absence.millis() > 0;
-    disturbed |= absence.await(AWAY_MILLIS, now);
-    if (absence.isOutage()) {
-      fault(absence.millis(), false, now);
-    } else if (awaited && absence.millis() == 0) {
-      members.forEach(member -> member.normal.forget());
-      addUp();
-    }
-  }
-
-  private boolean isClear() {
-    return !(afterOutage || serviceSlow || serviceFull || refusing || anyLate)
-        && members.stream()
-            .allMatch(
-                member -> member.backlog.calls() == 0 && member.silenceMillis <= HOLD_UP_MILLIS);
   }
 
   private void endSecond(boolean backlog, long now) {
