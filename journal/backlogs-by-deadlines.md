@@ -69,6 +69,9 @@ These are single runs on real nodes, on a machine whose other cores were overloa
 | `late-steps`: finished, in three runs and then two | 99.0, 86.2 and 99.3% | 100% twice |
 | `surge`: p99 while tripled | | 79 ms |
 
+With the last rule for who may join, on nodes of two cores, the first brown-out again finished 100%, but one later period of 5 s had a p99 of 11 s. With 40% of the load let in for 15 s, 99.2% finished (95.6% before), and a later period had 1.5 s (9 s before).
+We think that a short stall of the crowded machine put some new calls behind the backlog. We did not trace it.
+
 Both runs of `host-death` missed one other target. With charges, the p99 after the drain was 22.8 ms against 22.3. With steps, the fourfold burst after the node's return had a p99 of 291 ms against 100, which we did not trace.
 
 ## An inherited backlog

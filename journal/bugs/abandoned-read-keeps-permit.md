@@ -10,6 +10,7 @@
 That end says nothing of the service, and so leaves its window alone.
 
 **A first version** cut every service's reads short, and counted each as a failure. An independent tester (`cut-reads-refuse-patient-sagas`) showed that a service which answered in 1.5 s then got 5 calls a second of 110, and that another plan's patient sagas were refused.
+On crowded cores that script has since failed once (98 of 300 refused) and passed once, though its service has no limit and so none of its reads is cut. We did not find why.
 The price of the mend is that reads which hang for good no longer close their window under a limit in flight. Each holds a permit for as long as its saga waits.
 
 **Not built.** Cancelling the request when the saga gives up would also cover a cancelled saga, but needs a hook on every request. Such a read keeps its permit no longer than it would have anyway.
