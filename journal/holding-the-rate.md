@@ -71,6 +71,23 @@ A compaction writes about three quarters of what it reads, so that pace gains on
 **The price** is that the last store of a full node reaches about 64 runs before its first turn, where it reached about 46. A read that misses the caches asks each of them.
 From 64 the pace doubles for every two runs, whatever the load, and checkpoints now wait at 80 and not at 64. We have not timed a full node with far more data than memory, whose later merges would keep it near 64.
 
+## Where it stands
+
+**No rate has yet held a p99 of 100 ms for five minutes, and the flat pace is not shown to raise it.** The best stretches, from before that change, are the last 60 s at 42,000 and 60 s at 46,000 above.
+
+Our run with it on the quiet machine, at 45,000, lost 2,236 s of CPU to its host and gave no report. One on the shared machine, at 43,000, was behind from its first second and gave none either. Its samples show only this:
+
+| from | 60 to 160 s | 160 to 300 s |
+| --- | --- | --- |
+| Checkouts ended a second | 39,200 to 42,300 | 35,300, falling to 20,700 |
+| Compaction, cores | 0.51 to 0.88 | 0.39 to 0.67 |
+| Checkpoints and reads off the loop, cores | 0.91 to 0.95 | 0.76 to 1.46 |
+| Shard loops, cores | 6.6 to 6.9 | 7.1, falling to 5.8 |
+
+So compaction stayed under a core, where it had reached 1.3 to 1.5. **We don't know why the rate then fell.** The driver, with minutes of backlog, is one suspect. Reads of stores with more runs are the other, and would be the flat pace's fault.
+
+What stands in the way of 50,000 is CPU. At 48,000 the nodes took 10.8 cores before any compaction, and their p99 was 165 ms. Compaction needs half a core more.
+
 ## What gained nothing
 
 | tried | result |

@@ -138,6 +138,8 @@ A filling disk still gets its zeros, which claim the room. We can't make the dis
 | Reusing segments before the log has its 2 GiB | A node that returns after a failover would more often need a snapshot. Not built. |
 | Not reading each new table back, which is up to 270 MB a second | RocksDB drops a table from the page cache as it writes, and Java can't tell it not to. |
 
+Nine other runs of four fifths of the peak or more, on the machine that is usually quiet, each lost 170 to 970 s of CPU to its host. All were overloaded, and say nothing of either build. The peak has not passed.
+
 ### Reminders beside other loads
 
 These are single unaudited runs on the shared machine, from before the changes to the log and to compaction. Lateness is that of 32 reminders which were watched from outside.
