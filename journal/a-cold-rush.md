@@ -51,7 +51,10 @@ C2 in the idle class gave a gap of 6.3 s, but a thread can't leave that class ag
 
 ## Where it stands
 
-**Three passes of three were not shown.** The kept changes were measured only together with the held backlog, when the gap was under 7 s in four quiet runs of four.
+**The power cut still fails.** The kept changes had one run without the held backlog, on the crowded machine: a gap of 8.6 s, a p99 of 4,547 ms and 487,000 refusals. Before them, that machine gave 8.2 s, 5,165 ms and 411,000.
+Loops waited less for cores, but the nodes took over 2 s to start, and 5 s to be healthy. So **no gain is shown in what clients see.** With the backlog held, the gap was under 7 s in four quiet runs of four.
+
+What stands in the way is the 6 s for which C1 is still at work, and the provider's pace after that. Next we would hold only batches back, which are most of the refused calls, and let starts in as now.
 
 On a host that took a fifth to a third of the time, the gaps were 7.5 to 8.4 s. There `dead-then-restart` had a gap of 3.4 s against 6, and missed its p99, which was over 150 ms before the restart too.
 A restart, an empty disk, a restart and an old disk, 11 s apart, had a gap of 4.8 s there. Nodes were healthy after 7 to 20 s, so the third fault met a node that was still warming up. We changed nothing for either, nor for [a light load](light-load.md).
