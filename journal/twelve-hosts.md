@@ -40,3 +40,7 @@ This is one run of 84efea080. A profiler ran on every host for 35 s of it.
 In the two periods near 210 ms, no host's commits took over 6.5 ms. A declined checkout makes eight commits, most on its own host, and a tenth are declined, so one slow host of twelve sets the p99.
 
 A step's 32 ms are two commits of about 9 ms, counting the wait for the batch ahead, and two hops of about 7. The tunnel already takes as much of a host as the node's own computing, and [writing more often was slower](waits-between-machines.md#what-we-tried).
+
+## The second question
+
+Calls and background work now move off the fullest loops, events are a little cheaper, compaction has a normal share of the CPU, and rests and pacing have changed. Does the peak still hold on twelve hosts, and what do prefixes give?
