@@ -168,6 +168,13 @@ final class Admission {
   private void admitAfter(Loss found) throws Objection, ExecutionException, InterruptedException {
     Map<TopicPartition, Start> waiting = new HashMap<>(starts);
     waiting.values().removeIf(start -> start.admitted);
+    ChangeLeave leave = config.changeLeave;
+    boolean changedSince = leave.ends(config.digest());
+    if (changedSince) {
+      for (TopicPartition partition : waiting.keySet()) {
+        found.requireSameTopic(partition, leave);
+      }
+    }
     Map<TopicPartition, Replay> replays = new HashMap<>();
     for (var each : waiting.entrySet()) {
       long start = each.getValue().offset;
@@ -175,8 +182,6 @@ final class Admission {
       replays.put(each.getKey(), new Replay(Math.max(start, whole.from()), whole.to()));
     }
     EarlierDeadLetters deadLetters = new EarlierDeadLetters(config, topics, replays);
-    ChangeLeave leave = config.changeLeave;
-    boolean changedSince = !leave.offsets().isEmpty() && leave.from().equals(config.digest());
     waiting.forEach(
         (partition, start) -> {
           start.deadLetters = deadLetters.in(partition);

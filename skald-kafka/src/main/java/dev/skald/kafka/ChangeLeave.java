@@ -49,6 +49,11 @@ record ChangeLeave(String from, String to, Map<String, Long> offsets) {
     return offsets.get(keyOf(partition));
   }
 
+  /** Whether it says where the settings with that digest end. */
+  boolean ends(String digest) {
+    return from.equals(digest) && !offsets.isEmpty();
+  }
+
   /** Whether the old settings had got further than these marks. */
   boolean isAheadOf(Map<String, Mark> marks) {
     Map<String, Long> reached = at(from, to, marks).offsets;

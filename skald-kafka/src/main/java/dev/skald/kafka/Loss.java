@@ -122,7 +122,7 @@ final class Loss {
 
   /** Whether all those partitions have been admitted, or the operator has given leave. */
   boolean isAnswered(Set<String> partitions) throws ExecutionException, InterruptedException {
-    if (hasLeave()) {
+    if (hasLeave() || takesAll()) {
       return true;
     }
     for (String partition : partitions) {
@@ -133,12 +133,42 @@ final class Loss {
     return !partitions.isEmpty();
   }
 
-  String leave() {
+  private String leave() {
     return SinkConfig.digestOf(present);
   }
 
   private boolean hasLeave() {
     return leave().equals(config.getString(SinkConfig.ALLOW_LOSS));
+  }
+
+  /** A leave for any settings to have the lost records. Unlike {@link #leave}, it gives up none. */
+  private String leaveToTakeAll() {
+    return SinkConfig.digestOf("all that is lost in " + present);
+  }
+
+  boolean takesAll() {
+    return leaveToTakeAll().equals(config.getString(SinkConfig.ALLOW_LOSS));
+  }
+
+  /** Ends a status that has just named {@code skald.allow.change}. */
+  String offerToTakeAll() {
+    return "remove that setting and set %s to %s"
+        .formatted(SinkConfig.ALLOW_LOSS, leaveToTakeAll());
+  }
+
+  /** A leave's offsets don't say whether they are of a topic or of its successor. */
+  void requireSameTopic(TopicPartition partition, ChangeLeave change)
+      throws Objection, ExecutionException, InterruptedException {
+    Mark kept = intact().getOrDefault(partition.toString(), UNMARKED);
+    Long ceiling = change.offsetOf(partition.toString());
+    if (topics.endOf(partition, kept) < kept.offset()
+        || (ceiling != null && ceiling > topics.end(partition))) {
+      throw new Objection(
+          ("%s The topic of %s may have been made again, so the sink can't tell which settings its"
+                  + " records had from the offsets in %s. Choose the settings that are to have all"
+                  + " the lost records, %s")
+              .formatted(news(), partition, SinkConfig.ALLOW_CHANGE, offerToTakeAll()));
+    }
   }
 
   String news() {

@@ -26,6 +26,9 @@ record SettingsChange(
   Map<String, Mark> admit() throws Objection, ExecutionException, InterruptedException {
     String digest = config.digest();
     String last = notes.settings().read(digest);
+    if (loss != null && loss.takesAll()) {
+      lostChanges().forget();
+    }
     try {
       grant(last, digest);
     } catch (Objection refused) {
@@ -39,6 +42,9 @@ record SettingsChange(
     }
     notes.destination().keep(config.destination());
     notes.appliedList().keep(config.appliedList());
+    if (loss != null) {
+      requireEnd(loss);
+    }
     return floors();
   }
 
@@ -53,11 +59,16 @@ record SettingsChange(
       return;
     }
     Map<String, Mark> settled = shards.highest(SettledMarks.listOf(config));
+    ChangeLeave change = ChangeLeave.at(last, digest, settled);
     if (loss != null) {
-      requireLostRecords(loss, changed, settled);
+      requireLostRecords(loss, changed, change, settled);
     }
     if (changed) {
-      requireLeave(ChangeLeave.at(last, digest, settled));
+      // Settings between two lost changes hold the leave for the second. The first was given
+      // before.
+      if (loss == null || !leave.ends(digest) || !lostChanges().isNext(change)) {
+        requireLeave(change);
+      }
       // An object knows a record again under any handler, and a deploy may have removed the old
       // one.
       if (!notes.destination().read("unknown").equals(config.destination())) {
@@ -67,21 +78,48 @@ record SettingsChange(
   }
 
   /** What the cluster has lost from before a change must return under the settings of that time. */
-  private void requireLostRecords(Loss found, boolean changed, Map<String, Mark> settled)
+  private void requireLostRecords(
+      Loss found, boolean changed, ChangeLeave change, Map<String, Mark> settled)
       throws Objection, ExecutionException, InterruptedException {
     Map<String, Mark> reached = new HashMap<>(floors());
     settled.forEach((partition, mark) -> reached.merge(partition, mark, Mark::max));
     ChangeLeave leave = config.changeLeave;
-    boolean behind = leave.to().equals(config.digest()) && leave.isAheadOf(reached);
-    if (found.isAnswered(settled.keySet()) ? changed && behind : changed || behind) {
+    boolean enters = leave.to().equals(config.digest());
+    boolean behind = enters && leave.isAheadOf(reached);
+    boolean answered = found.isAnswered(settled.keySet());
+    LostChanges lost = lostChanges();
+    if (behind && !answered) {
+      lost.noteLast(leave);
+    } else if (enters && !behind && lost.isLast(leave)) {
+      lost.forget();
+    }
+    boolean inTurn = (enters && leave.from().equals(change.from())) || lost.isNext(change);
+    boolean early = behind || (lost.remain() && !inTurn);
+    if (answered ? changed && early : changed || behind) {
       throw new Objection(
           ("%s Some may be from before the sink's settings changed, and belong to the earlier ones."
                   + " Put those back, but keep the %s that you gave for leaving them, and follow"
                   + " the status. The sink then stops where you changed it. If these settings are"
-                  + " to have all the records instead, remove that setting and set %s to %s")
-              .formatted(
-                  found.news(), SinkConfig.ALLOW_CHANGE, SinkConfig.ALLOW_LOSS, found.leave()));
+                  + " to have all the records instead, %s")
+              .formatted(found.news(), SinkConfig.ALLOW_CHANGE, found.offerToTakeAll()));
     }
+  }
+
+  /** While a lost change is still to be made again, no settings run without knowing their end. */
+  private void requireEnd(Loss found) throws Objection, ExecutionException, InterruptedException {
+    if (config.changeLeave.ends(config.digest())) {
+      lostChanges().noteNext(config.changeLeave);
+    } else if (lostChanges().remain()) {
+      throw new Objection(
+          ("%s These settings were changed in that time, and the sink can't tell where. Give it the"
+                  + " %s that you gave for leaving them. If they are to have all the remaining"
+                  + " records instead, %s")
+              .formatted(found.news(), SinkConfig.ALLOW_CHANGE, found.offerToTakeAll()));
+    }
+  }
+
+  private LostChanges lostChanges() {
+    return new LostChanges(notes, shards.history());
   }
 
   private void requireLeave(ChangeLeave leave) throws Objection {

@@ -62,6 +62,16 @@ record SinkNotes(Transport transport, String sink) {
     return about("change");
   }
 
+  /** The last change that a history has lost, until it has been made again. */
+  Note lostChange() {
+    return about("lost change");
+  }
+
+  /** The change that a replay is running up to. */
+  Note nextChange() {
+    return about("next change");
+  }
+
   /** A later history in which the partition may go on. */
   Note partition(TopicPartition partition) {
     return about("partition " + partition);

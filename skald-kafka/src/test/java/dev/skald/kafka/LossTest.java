@@ -25,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Where a sink goes on from, and with which records, once the cluster has lost some. */
 class LossTest extends Pipelines {
   private static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name=" + FakeTopics.DEAD;
+  private static final String PLAIN = "skald.object=tape";
+  private static final String REKEYED = "transforms=rekey";
 
   /** Has the sink apply a record in one history, and then meet another. */
   private void loseFirstRecord(String sink, Path dir) throws Exception {
@@ -293,5 +295,81 @@ class LossTest extends Pipelines {
 
     assertThat(failure(start(settings("skald.allow.change=" + back.text()))))
         .contains("Put those back");
+  }
+
+  private String leaveAt(long offset, String from, String to) {
+    ChangeLeave leave =
+        ChangeLeave.at(
+            new SinkConfig(settings(from)).digest(),
+            new SinkConfig(settings(to)).digest(),
+            Map.of("topic-0", new Mark(offset, now)));
+    return "skald.allow.change=" + leave.text();
+  }
+
+  /** The status of a task that is given those records, and fails. */
+  private String statusAt(List<SinkRecord> records, String... more) throws Exception {
+    try (Pipeline pipeline = start(settings(more))) {
+      records.forEach(pipeline::add);
+      return failure(pipeline);
+    }
+  }
+
+  @Test
+  void settingsThatAreToHaveAllTheLostRecordsStillNeedTheRewind() throws Exception {
+    String sink = restoredWith(new Mark(1, now));
+    noted(settings());
+    List<SinkRecord> records = appends(sink, 9, 0, 1, 2);
+    List<SinkRecord> unread = records.subList(3, 4);
+    String all = "skald.allow.loss=" + lastWord(statusAt(unread, REKEYED));
+    String change = "skald.allow.change=" + lastWord(statusAt(unread, REKEYED, all));
+    assertThat(statusAt(unread, REKEYED, all, change)).contains("are safe: {topic-0=1}");
+
+    setOffset(sink, 1);
+    Pipeline rewound = start(settings(REKEYED, all, change));
+    records.subList(1, 4).forEach(rewound::add);
+    assertThat(safeOffset(rewound, 4, LONG)).isEqualTo(4);
+    assertThat(tape(sink)).isEqualTo(new Tape(3, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settingsBetweenTwoLostChangesRunOnlyUpToTheSecond(boolean triesOtherLeaves)
+      throws Exception {
+    String sink = restoredWith(new Mark(1, now));
+    noted(settings());
+    String first = leaveAt(2, PLAIN, REKEYED);
+    String second = leaveAt(3, REKEYED, PLAIN);
+    List<SinkRecord> records = appends(sink, 9, 0, 1, 2);
+    setOffset(sink, 1);
+    assertThat(statusAt(records.subList(1, 4), second)).contains("Put those back");
+    assertThat(statusAt(records.subList(1, 4), first)).contains("make that change again");
+    if (triesOtherLeaves) {
+      assertThat(statusAt(records.subList(2, 4), second)).contains("can't tell where");
+      assertThat(statusAt(records.subList(2, 4), REKEYED, first)).contains("can't tell where");
+    }
+    assertThat(tape(sink)).isEqualTo(new Tape(1, 0));
+
+    assertThat(statusAt(records.subList(2, 4), REKEYED, second)).contains("make that change again");
+    assertThat(tape(sink)).isEqualTo(new Tape(2, 0));
+    Pipeline last = start(settings(second));
+    last.add(records.get(3));
+    assertThat(safeOffset(last, 4, LONG)).isEqualTo(4);
+    assertThat(tape(sink)).isEqualTo(new Tape(3, 0));
+  }
+
+  @Test
+  void oldSettingsTakeNoRecordOfATopicThatWasMadeAgain() throws Exception {
+    String sink = restoredWith(new Mark(3, now - 1));
+    noted(settings());
+    List<SinkRecord> records = appends(sink, 0, 1, 2, 3);
+    records.forEach(topics::add);
+    String status = statusAt(records, leaveAt(3, PLAIN, REKEYED));
+    assertThat(status).contains("may have been made again");
+    assertThat(tape(sink).length()).isZero();
+
+    String all = "skald.allow.loss=" + lastWord(status);
+    String change = "skald.allow.change=" + lastWord(statusAt(records, REKEYED, all));
+    assertThat(replay(records, settings(REKEYED, all, change))).isEmpty();
+    assertThat(tape(sink)).isEqualTo(new Tape(4, 0));
   }
 }
