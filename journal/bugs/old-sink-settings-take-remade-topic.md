@@ -21,4 +21,9 @@ The build from before [the fix for a lost change](restore-crosses-sink-change.md
 
 **Test.** `checks/finds/old-sink-settings-take-remade-topic`.
 
-**Open.**
+**Fix.** A leave's offsets are used only if the restored mark still covers its records in the present topic, and the topic reaches those offsets. Otherwise the task stops before it takes a record, and offers to give all the lost records to settings that the operator chooses.
+It costs two questions to the broker for each partition of a replay. A record from before the backup that is dated after its mark stops the replay too. `LossTest.oldSettingsTakeNoRecordOfATopicThatWasMadeAgain` shows the stop and the way on.
+
+**Rejected,** by reasoning. With a time in the leave, the leave that a replay arrives at would never equal the one that was given.
+
+**What remains.** If the backup has no mark beyond offset 0 of the partition, a new topic that has reached the leave's offset still passes for the old one. The last sibling's needless status is still given.

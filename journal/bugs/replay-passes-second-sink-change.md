@@ -18,4 +18,10 @@ Given the second, the status asks for the first. Given the first, the task start
 
 **Test.** `checks/finds/replay-passes-second-sink-change`.
 
-**Open.**
+**Fix.** The first task after a loss sees the leave of the last change, and `LostChanges` notes its digest. Until that change is made again, settings run only with a leave that says where they end. Otherwise the task stops and asks for one.
+The sink also notes the leave that it is replaying up to. That lets the middle settings in, so the one setting is free to name their end.
+It costs a few reads of notes when a task starts after a loss. `LossTest.settingsBetweenTwoLostChangesRunOnlyUpToTheSecond` tries the right leave and the wrong ones.
+
+**Rejected,** by reasoning. A list of leaves in the setting would still run on in silence for an operator who gave only the first.
+
+**What remains.** The sink never hears of the last change if the operator replaces its leave before any task has restarted.

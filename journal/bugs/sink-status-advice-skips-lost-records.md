@@ -17,4 +17,5 @@ That status came with [the fix for a lost change](restore-crosses-sink-change.md
 
 **Test.** `checks/finds/sink-status-advice-skips-lost-records`.
 
-**Open.**
+**Fix.** The two leaves are now different values of `skald.allow.loss`. The one that this status offers lets any settings have the lost records, and gives up none, so `Loss.admit` goes on to ask for its rewind.
+It costs nothing on a record's path. `LossTest.settingsThatAreToHaveAllTheLostRecordsStillNeedTheRewind` follows the statuses to the end.
