@@ -208,9 +208,10 @@ class LeasesTest {
     rush.assertLimitHeld();
   }
 
-  @Test
-  void anAttemptWhoseMarkOutlastsTheLeaseWaitsForAnotherPermit() {
-    Rush rush = new Rush(3, 1, 1000, 1);
+  @ParameterizedTest
+  @CsvSource({"1", "2", "3", "4"})
+  void anAttemptWhoseMarkOutlastsTheLeaseWaitsForAnotherPermit(long seed) {
+    Rush rush = new Rush(3, 1, 1000, seed);
     rush.run(100, 2000);
     var grants = rush.shop.cluster.network().trap(frame -> frame.kind() == Frames.Kind.PERMIT);
     rush.run(0, 300);
