@@ -87,6 +87,7 @@ Read these first. Every other entry follows, by subject.
 | [Webhooks' events](event-ledger.md) | Numbered offers with kept verdicts survive any deploy. Guessing that a route was renamed did not. |
 | [Assumptions about calls that stay](assumptions-about-calls.md) | Each has a design that would close it, and a reason why that was not built. |
 | [A sink's progress is stored on every shard](sink-marks.md) | What an operator meant can't be inferred from how offsets moved. |
+| [Rewinding a sink](sink-rewinds.md) | After a loss, a sink asks Kafka what a restored cluster can't know. |
 
 ## Replication and membership
 
@@ -137,6 +138,8 @@ Read these first. Every other entry follows, by subject.
 | [Leasing permits](leasing-permits.md) | Few frames, no waits and a full limit can't all be had, so bound the frames. |
 | [Budgets of memory](memory-budgets.md) | A bound for each shard is no bound for a node. |
 | [One ceiling, whatever made the backlog](one-ceiling.md) | A ceiling that always holds was built, and taken back. |
+| [Backlogs by deadlines](backlogs-by-deadlines.md) | A node's shards share a pace, so they must share their deadlines. Four other faults hid behind that. |
+| [After an overload](after-an-overload.md) | Polls did not feed on themselves, and a cold node should relieve congested survivors at once. |
 
 ## Storage
 
@@ -185,6 +188,10 @@ Read these first. Every other entry follows, by subject.
 | [Housekeeping rides](housekeeping.md) | A receipt can be lazy if the other end watches for the loss, so a step stays unconfirmed until its reply is handled. |
 | [Spacing commits](spacing-commits.md) | Wait by the chance that all cores are busy. A small host's cost is its cycle of wake-ups, and not its work. |
 | [The whole peak on twelve cores](the-whole-peak.md) | It still lacks a core or two, and may fill the disk's bandwidth. An event costs 17.6 µs, against a least of 3.9. |
+| [Holding the highest rate](holding-the-rate.md) | Compaction comes only after five million checkouts, and then in one lump. |
+| [A death at the peak](a-death-at-the-peak.md) | Moving shards can't even out nine leaders on six loops, and a death throws compiled code away. |
+| [Paying for events by the batch](events-by-the-batch.md) | It gained 7%. Halving the cost needs less work, and not another order. |
+| [The whole peak on twelve hosts](twelve-hosts.md) | The profile is flat, and the slowest host sets the tail. |
 | [Surges](surges.md) | The first quarter of a second sets the p99, as it did in 0.5.0. A rush in the training did not shorten it. |
 | [A core for each loop](a-core-for-each-loop.md) | Near the highest rate, loops waited behind each other for a fifth as long as they ran. |
 | [A light load](light-load.md) | Only one shard is cheap and quick enough, and it can't split in time for a surge. Looking at a file made its syncs slower. |
@@ -202,6 +209,7 @@ Read these first. Every other entry follows, by subject.
 | [Start-up and memory](start-up-and-memory.md) | The memory setting should bound the whole process, since that is the number that an operator has. |
 | [Dealing connections](dealing-connections.md) | A death at the peak was slow because the busiest loops also served clients. We had blamed the compiler. |
 | [Cold nodes](cold-nodes.md) | A power cut is a race for the quick compiler, and a returning node must run the real code before it leads. |
+| [A cold rush](a-cold-rush.md) | The compilers after a power cut, and why holding the backlog lost. |
 | [Leading under load](leading-under-load.md) | A hand-over passes late answers on, and a node takes shards only as it proves that it has room. |
 | [Warming up by the load](warming-up-by-load.md) | A node trains for as long as its load calls for, and takes clients long before it leads. |
 | [Warm start](warm-start.md) | A made-up application trains the JVM well enough, but the JVM must be made to check its cache. |

@@ -9,6 +9,10 @@ The depot also has a continuous archive whose base is of the empty cluster, so t
 
 The depot's writer hung at first. It set a failing schedule again, which 0.5.0 stored as a list of changes and 0.6.0 holds back. That step is gone from the writer, and 0.5.0's data still has it.
 
+## Its encodings for speed
+
+A journal block of 4 KB or more is stored as its expiry, a tag and the whole block in LZ4, so that [only the leader compresses it](events-by-the-batch.md). Readers go by the tag.
+
 ## What went
 
 About 40 gates on format 6, the held cut, the probes of the grid, and the request by which 0.5.0 recalled a webhook's event. `RecordLinks.scan` stays, since it finds the Kafka keys that format 5 stored.

@@ -44,3 +44,23 @@ A step's 32 ms are two commits of about 9 ms, counting the wait for the batch ah
 ## The second question
 
 Calls and background work now move off the fullest loops, events are a little cheaper, compaction has a normal share of the CPU, and rests and pacing have changed. Does the peak still hold on twelve hosts, and what do prefixes give?
+
+### The answer
+
+This is one run of 7d692630d, on other machines. **They were a third slower,** 14 against 21 by the sampler's sum, so the two runs don't compare the builds. Their round trip was shorter, and less of their time was stolen.
+
+| | limit | measured |
+| --- | --- | --- |
+| The typical checkout, once warm and before the reminders | 33 ms | 90 to 133 ms |
+| The slowest 1% of each 10 s: the best; the median; the worst | 33 ms | 252; 440; 3,293 ms, which was with the reminders |
+| Computing; sending; stolen; waiting for the disk; waiting for peers or work, % | 17 | 29; 41; 3; 1; 26 |
+| A commit on the median host, and on the worst | 3.5 ms | 4.9; 7.4 ms |
+| The last reminder | 1 s | 15.5 s |
+| The audit, with one object in 2,000 read back | | Every promise held. No checkout of 4.8 million was refused, and 17,754 of 38.2 million events were. |
+
+**Both targets are missed.** One host already refused requests now and then before the reminders. When they came, it did fewer turns than before while the others did half as many again. It was judged slow and rested 5 to 8 s into the burst.
+We suppose that its shards' reminders were the last, and did not check whether the rest helped or hurt.
+
+**We learnt nothing about prefixes.** A second load of 60 s used them, but the verifier adds up all histories by each client's own clock, so its periods merged with the first load's warm-up. Audit such loads apart.
+
+What stands in the way is that sending takes more of a host than computing, and that a host at half the others' speed then has no room for a burst.

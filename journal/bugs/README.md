@@ -133,6 +133,10 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A refused undo was no longer retried, though it was never in doubt](refused-refund-stops-for-good.md)
 - [A step ran the rounds that it had skipped](second-retry-rule-adds-rounds.md)
 - [An undo is sent to another account than its step](undo-goes-to-another-account.md)
+- [An abandoned read kept its permit](abandoned-read-keeps-permit.md)
+- [A timer's stand-in was still stored if an `Async` stage or another future joined it](async-stage-hides-stand-in.md)
+- [An action's timer gave a stand-in result, which was stored](timer-gives-stand-in-result.md)
+- [An answer in Brotli stalled a call that had asked for no coding](unasked-coding-stalls-call.md)
 
 ## Limits and pacing
 
@@ -167,6 +171,8 @@ before any fix. Each is named for its check in `checks/finds`.
 - [Calls to a new service with limits wait unlisted in a roll](new-limited-service-waits-unlisted.md)
 - [One service's stall was a surge at the next](stalled-service-swamps-next-provider.md)
 - [One service's stall undoes sagas at the next, which is sound](stalled-service-undoes-sound-sagas.md)
+- [A node's death late in a provider's outage swamps it as it heals](death-in-outage-swamps-provider.md)
+- [A rush after a lull is refused](rush-after-lull-is-refused.md)
 
 ## Values
 
@@ -279,6 +285,10 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A record that holds its own kind can't be migrated](recursive-record-cannot-be-migrated.md)
 - [A set with a default can't become a list](widened-default-is-refused.md)
 - [A default may go from zero to none, which changes stored objects](widened-field-changes-default.md)
+- [A plan got null for a result that a deploy had added](added-result-reads-as-null.md)
+- [A setting that changed an initial state changed stored states](setting-changes-stored-states.md)
+- [A setting that empties part of an initial state changes stored states](setting-drops-first-values.md)
+- [After a setting had changed, an upgrade was refused for stating the true default](setting-refuses-true-default.md)
 
 ## Sagas and deploys
 
@@ -377,6 +387,10 @@ before any fix. Each is named for its check in `checks/finds`.
 - [The upgrade of a stopped cluster takes a renamed collection, which then reads as empty](stopped-upgrade-hides-renamed-collection.md)
 - [`skald upgrade` takes a build that renames an object type, and every such object starts again](upgrade-accepts-renamed-type.md)
 - [An upgrade takes the nodes' environment away](upgrade-drops-nodes-environment.md)
+- [Reads that are cut short get patient sagas refused](cut-reads-refuse-patient-sagas.md)
+- [A narrowed window of children gets its saga undone](narrow-window-undoes-tree.md)
+- [A wide tree gets other sagas' starts refused](wide-tree-shuts-out-others.md)
+- [Undoing a wide saga is quadratic](wide-undo-is-quadratic.md)
 
 ## Schedules and time
 
@@ -426,6 +440,8 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A short suspension and a crash ended waits early](short-suspension-shortens-waits.md)
 - [An outage revived a wait that had run out](standing-time-revives-expired-wait.md)
 - [A suspension of under a second still fails seeds](short-suspension-fails-seeds.md)
+- [A recovery holds a schedule back, and so refuses the repeats that need it](held-schedule-refuses-repeats.md)
+- [A hold expired while a recovery kept its saga waiting](schedule-undoes-held-saga.md)
 
 ## Backups
 
@@ -479,6 +495,7 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A scheduled backup defeated one by hand](scheduled-backup-defeats-manual-one.md)
 - [One slow clock makes the console show a dead archive as current](slow-clock-hides-archive-lag.md)
 - [In the roll from 0.6.0, a slow clock reorders a restored second](slow-clock-reorders-archive-in-roll.md)
+- [A leader's plain crash makes a second of the archive unrestorable](leader-crash-withholds-second.md)
 
 ## Restores
 
@@ -699,6 +716,12 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A worker took a rollback for a commit](worker-takes-rollback-for-commit.md)
 - [A worker's step wrote after its transaction had ended](worker-write-escapes-rollback.md)
 - [A rewind after a restore applies a dead letter](rewind-applies-dead-letters.md)
+- [A worker's misspelled field stayed empty if its record had Jackson's annotations](annotated-result-hides-misspelling.md)
+- [After a restore, a sink's old settings take the records of a topic that was made again](old-sink-settings-take-remade-topic.md)
+- [A sink whose topic was made again could not be changed](remade-topic-blocks-sink-change.md)
+- [After a restore, a sink's replay runs past the second of two changes](replay-passes-second-sink-change.md)
+- [The status's way to give a sink's new settings "all the records" skips the lost ones](sink-status-advice-skips-lost-records.md)
+- [A worker's result is refused if two of its record's own fields are spelt alike](like-named-fields-stall-step.md)
 
 ## Webhooks
 
@@ -773,6 +796,7 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A saga's watch passed over values without `skipped`](saga-watch-skips-in-silence.md)
 - [An index on `stalled` left out sagas that wait for an operator](stalled-index-omits-held-sagas.md)
 - [A browser's stream got a bare 429](stream-gets-bare-429.md)
+- [After a rollback, the feed gives a field that its holder had hidden](feed-shows-masked-part.md)
 
 ## Tokens and certificates
 
@@ -824,6 +848,7 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A field that a deploy has removed outlives erasure](removed-field-outlives-erasure.md)
 - [After a cut of the retention, one expired entry hid a journal's older ones](retention-cut-hides-old-journal.md)
 - [After a cut of the retention, a purge misses the copy that a split has left](split-copy-outlives-purge-after-cut.md)
+- [The metric of erasure passes turns that kept a field which was removed under 0.6.0](old-removal-passes-for-erased.md)
 
 ## Halts and memory
 
@@ -1030,3 +1055,4 @@ before any fix. Each is named for its check in `checks/finds`.
 - [The test of a cold node's relief depended on who won an election](cold-relief-test-needed-an-election.md)
 - [Three planted bugs were no longer caught](planted-bugs-hidden-by-gaps.md)
 - [A planted bug planted nothing](planted-constant-was-inlined.md)
+- [A test's writer tried only the dead nodes](writers-try-only-dead-nodes.md)
