@@ -192,6 +192,7 @@ Read these first. Every other entry follows, by subject.
 | [A death at the peak](a-death-at-the-peak.md) | Moving shards can't even out nine leaders on six loops, and a death throws compiled code away. |
 | [Paying for events by the batch](events-by-the-batch.md) | It gained 7%. Halving the cost needs less work, and not another order. |
 | [The whole peak on twelve hosts](twelve-hosts.md) | The profile is flat, and the slowest host sets the tail. |
+| [Measurements of 0.6.0](measurements-0.6.0.md) | Each bad day's figures, and the targets that it missed. |
 | [Surges](surges.md) | The first quarter of a second sets the p99, as it did in 0.5.0. A rush in the training did not shorten it. |
 | [A core for each loop](a-core-for-each-loop.md) | Near the highest rate, loops waited behind each other for a fifth as long as they ran. |
 | [A light load](light-load.md) | Only one shard is cheap and quick enough, and it can't split in time for a surge. Looking at a file made its syncs slower. |

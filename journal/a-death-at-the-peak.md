@@ -84,3 +84,19 @@ Every run was audited, and none broke a promise. *Stolen* is the time for which 
 **Three passes of three were not shown:** only one whole run had a machine to itself. The highest rate was not measured again either. Before the death, loops were as busy as they had been.
 
 **What stands in the way** is that the survivor with five shards uses 3.4 of its 4 cores, however they are shared. A slow disk or a host that takes a tenth of the time leaves it nothing to catch up with. Only a cheaper checkout would widen that.
+
+## Against 0.6.0
+
+7bd51c309 took turns with d11b6d86 on a machine that ran nothing else, with the outside driver. Every audit held. The table includes [the power cut](a-cold-rush.md), which followed in each run.
+
+| build | CPU that the host withheld, s | a death: p99 from 5 s after; after the return, ms | a power cut: gap; p99 from 10 s after the start, ms |
+| --- | --- | --- | --- |
+| 0.6.0 | 275 | 4,342; 169 | 7,218; 5,345 |
+| new | 212 | 189; 88 | 6,886; 2,107 |
+| 0.6.0 | 67 | 4,362; 88 | 8,070; 5,943 |
+| new | 2 | **61; 47** | **6,230; 50** |
+| 0.6.0 | 3 | **82; 64** | 7,323; 97 |
+| new | 2 | **63; 57** | **6,131; 50** |
+
+Bold figures passed. The new build passed both in two runs of three, and missed both on the contended host, so three of three is not shown. 0.6.0 passed one death and no power cut, but two of its runs were contended.
+The last pair is the only fair one on a quiet host. There the gap of a death fell from 700 to 272 ms, and that of a power cut by 1.2 s.

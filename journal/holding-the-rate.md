@@ -97,3 +97,20 @@ What stands in the way of 50,000 is CPU. At 48,000 the nodes took 10.8 cores bef
 | Sorting a checkpoint's keys by radix | In `RowsBench` the stores took 12.7 µs a checkout against 13.4, in four runs each, which is within their noise. It stays because the sort was the only long part that never yielded. |
 
 In that model the idle class gave 0.8 ms. So [compaction's normal share](bugs/busy-neighbour-starves-compaction.md) doubles the time that it takes from a loop's waits.
+
+## Five minutes at 40,000
+
+This is one audited run of 7bd51c309, with the flat pace. The driver had six cores, and unit tests ran on twelve others of the same machine.
+
+| | limit | measured |
+| --- | --- | --- |
+| Checkouts that ended each second | 40,000 | 40,040. Of 12.0 million, none was refused for good or undone without a cause, and 49,734 starts got a 429 first. |
+| The typical checkout; the slowest 1%, less the provider's time | about 6 ms, six commits of 1 | 60; 917 ms |
+| The slowest 1% of each 30 s | | 499 to 578 ms before compaction, and 571 to 1,213 with it |
+| The nodes' cores in use, of 12 | | 10.4 to 11.3: shard loops 7.0, client loops 1.8, the log 0.5, stores 0.6, and compaction 0.6 to 0.9 from the third minute |
+| A write to the disk | | 0.2 to 0.3 ms |
+
+**The rate held, and the p99 did not.** It did not sag as the run at 43,000 had, so the flat pace stays. Compaction kept under a core.
+
+The driver warned that 4.5 million requests had queued for its connections, and that its provider had dropped 39,518. The nodes served a third more requests than checkouts, so it was polling throughout, and its queue counts as our wait.
+A commit's p99 was 15 to 25 ms. So we can't say how much of this tail is Skald's. The next run should use `skald bench` with the Java client, which needs no connection for each checkout, on a quiet machine.

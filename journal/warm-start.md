@@ -135,4 +135,4 @@ So nodes now run with less inlining, which [cost 3% of the warm speed](start-up-
 refuses batches first. We kept one queue rather than two, since a second could let a call overtake the one that it says it follows.
 
 On a quiet machine it [still failed](#do-the-profiles-mislead-the-compiler), with a gap of 25 s, so the cache alone does not cure a power cut.
-[Performance](../docs/performance.md#bad-days) has the latest run.
+[Performance](measurements-0.6.0.md#bad-days) has the latest run.

@@ -69,5 +69,5 @@ No call waited for its pace, and no shard changed hands, so both of our guesses 
 In its bad run, 0.5.0 left the other survivor with six shards. But this release costs 5 to 9% more CPU than 0.5.0, so it reaches the edge sooner, and **that is a regression.** These runs are too few to say whether the last changes added to it.
 The mend is to win that CPU back, or to found with a number of shards that two survivors' loops share evenly. Neither was tried.
 
-Three benchmarks ran side by side on nodes of two cores, while the machine's host kept its cores waiting for 327 s in all. `return` and `nine-oclock` [missed their targets](../docs/performance.md#bad-days) widely, and broke no promise.
+Three benchmarks ran side by side on nodes of two cores, while the machine's host kept its cores waiting for 327 s in all. `return` and `nine-oclock` [missed their targets](measurements-0.6.0.md#bad-days) widely, and broke no promise.
 In `copy`, a join took 106 s, and a rebuild ended 73 s after the death. We stopped it during its audit, so it has no waits. `backlog` and `upkeep` were not run.
