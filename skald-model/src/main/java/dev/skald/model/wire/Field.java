@@ -88,6 +88,9 @@ public enum Field {
   /** On an object of the archive: a hash of the settings that its node ran with. */
   SHIPPED_SETTINGS(105),
 
+  /** On a single time's schedule: the key of the step that set it, if that could be undone. */
+  SET_BY_STEP(106),
+
   /** On no encoding. Tests of {@link Fields} use it. */
   SECOND_PROBE(127);
 
