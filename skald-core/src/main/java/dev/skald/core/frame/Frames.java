@@ -61,7 +61,9 @@ public final class Frames {
     /** A leader with too much to do invites its followers to claim the shard. */
     OFFER,
     /** A former leader tells its successor how a call has ended, or that some have yet to. */
-    LATE_ANSWER;
+    LATE_ANSWER,
+    /** A replica tells another in what work its process has ended. Since format 7. */
+    SUSPECTS;
 
     /** Whether it goes from one shard to another's leader, and begins with its source. */
     public boolean isRedirected() {
@@ -72,7 +74,7 @@ public final class Frames {
     public boolean relayed() {
       return switch (this) {
         case REPLICATION, ADD_LEARNER, SPLIT_NOTICE, RELAY, PROBE -> false;
-        case MOVE_POLL, MOVE_STATUS, CLAIM, OFFER, LATE_ANSWER, GREETING, BUNDLE -> false;
+        case MOVE_POLL, MOVE_STATUS, CLAIM, OFFER, LATE_ANSWER, SUSPECTS, GREETING, BUNDLE -> false;
         default -> true;
       };
     }
