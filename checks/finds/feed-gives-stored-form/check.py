@@ -1,0 +1,27 @@
+"""A deploy adds a birthday that is shown without its year, a time that is shown as a number, and a tagged record. It is
+rolled back. Fails if the feed then gives one of them in another form. With CONTROL=1 it adds only a plain date."""
+
+from harness import CONTROL, Cluster, build, need, verdict
+
+
+def deploy(classes):
+    c.stop_all()
+    c.start_all(classes)
+
+
+def fed():
+    pages = [c.ask("GET", "/v1/changes/customer?cursor=" + cursor)[1] for cursor in cursors]
+    (state,) = [entry["state"] for page in pages for entry in page["entries"]]
+    return state
+
+
+first = build("Shop.java", 1)
+c = Cluster("Shop", first, nodes=1, options=["--shards", 1], env={"SKALD_JAVA_OPTS": "-XX:AOTMode=off"})
+deploy(build("Shop.java", 3 if CONTROL else 2))
+cursors = c.ask("GET", "/v1/changes/customer")[1]["next"]
+need(c.call("customer/ada/join", {"name": "Ada", "born": "1990-05-17"})[0] == 200, "the call failed")
+before = fed()
+need(before["birthday"] == ("1990-05-17" if CONTROL else "05-17"), f"the new build's feed gives {before}")
+deploy(first)
+changed = {name: (before.get(name), value) for name, value in fed().items() if value != before.get(name)}
+verdict(not changed, f"after the rollback, {len(changed)} fields of the same entry have another form: {changed}")
