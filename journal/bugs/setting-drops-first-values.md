@@ -14,6 +14,6 @@
 
 **Siblings** (read). A map's entry whose key comes of a setting, and a sealed interface whose record does. If the added field is not optional, the states can't be read.
 
-**Fix.** A first value is kept while the build's type has its place, whatever the initial state holds. A map whose initial keys change at each start therefore adds to the shard's history each time.
+**Fix.** A first value is kept while the build's type has its place, whatever the initial state holds. A map whose initial keys changed at each start then added to the shard's history each time, until [the next fix](setting-fills-empty-field.md).
 
 **Test.** `FirstValuesTest#aSettingThatEmptiesPartOfTheInitialStateForgetsNothing`.

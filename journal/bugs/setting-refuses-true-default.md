@@ -12,4 +12,4 @@
 
 **Test.** `FirstValuesTest.anUpgradeMayStateTheFirstValueAfterASettingHasChanged`.
 
-**A sibling is open.** A shard notes first values only for the records that an initial state has. If a setting first brings in an optional record or a map's entry, a field there that stored states had read as empty takes the setting's value. The history would have to say which fields its builds had met with no value. `FirstValuesTest` expects that failure.
+[A sibling](setting-fills-empty-field.md) changed a field that had first been empty.

@@ -15,7 +15,6 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -174,7 +173,7 @@ class FirstValuesTest {
   record CappedPots(Map<String, Optional<Capped>> pots) {}
 
   @Test
-  void aSettingThatFillsPartOfTheInitialStateShouldChangeNothingEither() {
+  void aSettingThatFillsPartOfTheInitialStateChangesNothingEither() {
     restartWith(bank(new Pots(Map.of())));
     cluster.time().runUntil(cluster::healthy, 60_000);
     byte[] open = Json.write(new Pots.Open());
@@ -185,10 +184,38 @@ class FirstValuesTest {
 
     restartWith(bank(new CappedPots(Map.of("a/\"b", Optional.of(new Capped(0, Optional.of(7L)))))));
 
-    OpenBug.expect(
-        "a field that was first empty takes the value that a setting puts in the initial state",
-        () -> assertThat(read("ada", "cap")).isEqualTo(first),
-        () -> assertThat(read("ada", "cap")).isEqualTo(7));
+    assertThat(read("ada", "cap")).isEqualTo(first);
+  }
+
+  record Purse(Optional<Plain> pot) {
+    @Exposed
+    record Open() implements Event<Purse> {
+      @Override
+      public Purse apply(Purse old, Turn<Purse> turn) {
+        return new Purse(Optional.of(new Plain(5)));
+      }
+    }
+  }
+
+  record CappedPurse(Optional<Capped> pot) {}
+
+  @Test
+  void anEmptyFieldStaysEmptyUnderFaults() {
+    Sim.explore(
+        10,
+        () -> bank(new Purse(Optional.empty())),
+        sim -> {
+          sim.send(new Purse.Open(), "ada");
+          sim.upgrade(bank(new CappedPurse(Optional.empty())));
+          sim.settle();
+          CappedPurse filled = new CappedPurse(Optional.of(new Capped(0, Optional.of(7L))));
+          sim.forceDeploy(bank(filled)).finish();
+          sim.settle();
+
+          assertThat(sim.state(CappedPurse.class, "ada").pot)
+              .contains(new Capped(5, Optional.empty()));
+          assertThat(sim.state(CappedPurse.class, "nobody")).isEqualTo(filled);
+        });
   }
 
   @Test

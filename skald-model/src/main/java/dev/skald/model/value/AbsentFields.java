@@ -36,12 +36,16 @@ final class AbsentFields {
     if (empty != null) {
       return empty;
     } else if (!zeroes) {
-      throw new Fault(
-              "was added after this value was stored, and the initial state has no value for it"
-                  + " there; give it one with @Added")
-          .in(field.name());
+      throw noValue(field);
     }
     return type == String.class ? "" : RecordHandles.blank(type);
+  }
+
+  static Fault noValue(Field field) {
+    return new Fault(
+            "was added after this value was stored, and the initial state has no value for it"
+                + " there; give it one with @Added")
+        .in(field.name());
   }
 
   /** A new instance of what the text of an {@code @Added} says. */

@@ -2,31 +2,45 @@ package dev.skald.model.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import dev.skald.model.value.StoredType.Choice;
 import dev.skald.model.value.StoredType.Converted;
 import dev.skald.model.value.StoredType.Field;
 import dev.skald.model.value.StoredType.Mapping;
 import dev.skald.model.value.StoredType.Maybe;
+import dev.skald.model.value.StoredType.Sequence;
 import dev.skald.model.value.StoredType.Struct;
 import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What each field of an initial state was when a shard first met it. A stored state that lacks the
- * field gets that at every read, so it must not follow a setting or the clock.
+ * What each field was in the first initial state that a shard met with that field. A stored state
+ * that lacks the field gets that at every read, so it must not follow a setting or the clock. Where
+ * that initial state had no such record, the field has only what its type gives it.
  *
- * <p>A place is the state's version, and then the names that lead to the field.
+ * <p>A place is the state's version, and then the names that lead to the field. Its path is the
+ * same, but with any key for a map's, and with a recursive type entered once.
  */
 public final class FirstValues {
   /** Comes before each name in a place. No name has it, as names are spelt in JSON. */
   private static final char STEP = '\n';
+
+  private static final String ANY_KEY = "*";
+
+  /** Comes before the path of a field whose values have been taken. No place begins with it. */
+  private static final String TAKEN = "=";
+
+  /** In place of JSON. */
+  private static final String NO_VALUE = "";
 
   private interface Visitor {
     /** It may add to the members of a record. */
@@ -35,10 +49,10 @@ public final class FirstValues {
 
   private final ValueCodec codec;
 
-  /** The stored JSON at each place. */
+  /** The stored JSON at each place, and no value for each path that has been taken. */
   private final SortedMap<String, String> all = new TreeMap<>();
 
-  /** Those to which this build would give something else. */
+  /** The places to which this build would give something else. */
   private final Map<String, String> differing = new HashMap<>();
 
   private volatile @Nullable ValueCodec forOldStates;
@@ -55,38 +69,73 @@ public final class FirstValues {
             initial,
             String.valueOf(version),
             (record, place, members) -> note(record, place, members, earlier));
+        take(then.model(), String.valueOf(version), new HashSet<>());
       }
     }
     earlier.forEach(
         (place, first) -> {
-          if (!all.containsKey(place) && has(place)) {
+          if (!place.startsWith(TAKEN) && !all.containsKey(place) && pathOf(place) != null) {
             all.put(place, first); // A setting may have emptied that part of the initial state.
             differing.put(place, first);
           }
         });
   }
 
-  private boolean has(String place) {
-    List<String> steps = List.of(place.split(String.valueOf(STEP), -1));
-    int version = Integer.parseInt(steps.getFirst());
-    return version <= codec.migrations().size()
-        && has(codec.codecOf(version).model(), steps.subList(1, steps.size()));
+  /** Marks the fields inside that type, other than those which have their value in the code. */
+  private void take(StoredType given, String path, Set<StoredType> entered) {
+    StoredType type = contentOf(given);
+    if (entered.add(type)) {
+      if (type instanceof Struct record) {
+        record.fields().stream()
+            .filter(field -> field.added() == null)
+            .forEach(field -> all.put(TAKEN + path + STEP + headOf(field), NO_VALUE));
+      }
+      partsOf(type).forEach((name, part) -> take(part, path + STEP + name, entered));
+      entered.remove(type);
+    }
   }
 
-  private static boolean has(@Nullable StoredType type, List<String> steps) {
-    if (type == null || steps.isEmpty()) {
-      return type != null;
+  /** Null if this build's types lack that place. */
+  private @Nullable String pathOf(String place) {
+    List<String> steps = List.of(place.split(String.valueOf(STEP), -1));
+    String path = steps.getFirst();
+    int version = Integer.parseInt(path);
+    if (version > codec.migrations().size()) {
+      return null;
     }
-    List<String> rest = steps.subList(1, steps.size());
+    StoredType type = codec.codecOf(version).model();
+    Map<StoredType, String> entered = new HashMap<>();
+    for (String step : steps.subList(1, steps.size())) {
+      type = contentOf(type);
+      String holder = entered.getOrDefault(type, path);
+      entered.values().removeIf(inner -> inner.length() > holder.length());
+      entered.put(type, holder);
+      String name = type instanceof Mapping ? ANY_KEY : step;
+      path = holder + STEP + name;
+      type = partsOf(type).get(name);
+      if (type == null) {
+        return null;
+      }
+    }
+    return path;
+  }
+
+  private static StoredType contentOf(StoredType type) {
     return switch (type) {
-      case Maybe maybe -> has(maybe.content(), steps);
-      case Converted converted -> has(converted.stored(), steps);
-      case Choice choice -> has(choice.members().get(steps.getFirst()), rest);
-      case Mapping map -> has(map.value(), rest);
+      case Maybe maybe -> contentOf(maybe.content());
+      case Converted converted -> contentOf(converted.stored());
+      default -> type;
+    };
+  }
+
+  /** By their names in a path. */
+  private static Map<String, StoredType> partsOf(StoredType type) {
+    return switch (type) {
+      case Choice choice -> choice.members();
+      case Mapping map -> Map.of(ANY_KEY, map.value());
       case Struct record ->
-          record.fields().stream()
-              .anyMatch(field -> headOf(field).equals(steps.getFirst()) && has(field.type(), rest));
-      default -> false;
+          record.fields().stream().collect(toMap(FirstValues::headOf, Field::type));
+      default -> Map.of();
     };
   }
 
@@ -98,7 +147,18 @@ public final class FirstValues {
     for (Field field : record.fields()) {
       Member own = requireNonNull(Member.named(field.name(), members));
       String place = at + STEP + own.head();
+      String path = requireNonNull(pathOf(place));
+      boolean taken = earlier.containsKey(TAKEN + path);
       String first = earlier.get(place);
+      if (first == null && taken && !path.equals(place)) {
+        // Such places have no end, so none is kept.
+        if (field.added() == null) {
+          differing.put(place, emptyOf(field));
+        }
+        continue;
+      } else if (first == null && taken && !emptyOf(field).equals(NO_VALUE)) {
+        first = emptyOf(field);
+      }
       if (first == null && field.added() == null) {
         all.put(place, own.value());
       } else if (first != null) {
@@ -108,6 +168,19 @@ public final class FirstValues {
         }
       }
     }
+  }
+
+  /** What {@link AbsentFields} gives to that field where the initial state has no such record. */
+  private static String emptyOf(Field field) {
+    if (field.nullable()) {
+      return "null";
+    }
+    return switch (field.type()) {
+      case Maybe maybe -> "null";
+      case Sequence items -> "[]";
+      case Mapping map -> map.hasTextKeys() ? "{}" : "[]";
+      default -> field.type().type() == byte[].class ? "\"\"" : NO_VALUE;
+    };
   }
 
   public SortedMap<String, String> all() {
@@ -180,7 +253,9 @@ public final class FirstValues {
     for (Field field : absent) {
       String head = headOf(field);
       String first = differing.get(place + STEP + head);
-      if (first != null) {
+      if (NO_VALUE.equals(first)) {
+        throw new UnreadableException(AbsentFields.noValue(field).sentence());
+      } else if (first != null) {
         members.add(new Member(field.name(), head, first));
       }
     }

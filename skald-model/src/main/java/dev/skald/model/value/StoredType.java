@@ -99,7 +99,12 @@ public sealed interface StoredType {
   }
 
   /** A map. It is a JSON object if its keys are single values, and a list of pairs otherwise. */
-  record Mapping(Class<?> type, StoredType key, StoredType value) implements StoredType {}
+  record Mapping(Class<?> type, StoredType key, StoredType value) implements StoredType {
+    public boolean hasTextKeys() {
+      StoredType stored = key instanceof Converted converted ? converted.stored() : key;
+      return stored instanceof Scalar || stored instanceof Constants;
+    }
+  }
 
   /** Any JSON: an {@code Object}, a {@code Number} or one of Jackson's trees. */
   record Raw(Class<?> type) implements StoredType {}
