@@ -19,4 +19,6 @@
 
 **What no fix can reach.** `step.map(String::valueOf)` is the same bytecode whether the step has a result or not, so a sound plan and a changed one can't be told apart. The sound one must get null. A plan that returns the step's result as its own is such a case too. Only a declared result class would close that, which is new API and helps only programs that use it.
 
+**A later attempt** compared what the two runs gave, and not only its kind. A third run, with null again, excused code that is merely unsteady. That made `String::valueOf` and a test for null wait, in 12 lines. It also stalled two sound plans for good, one of them with no deploy at all: `UnsteadyPlansTest`'s campaign, whose offers have closed and which counts its nulls. So it was undone. It would have stopped programs that follow the manual, to protect one that changes a plan under the same version. A stand-in of another class, whose failed cast proves that code expects `Void`, does not save that campaign, which casts nothing.
+
 **Tests.** `AddedResultTest.butItWaitsIfItNowNeedsThatStepsResult` and `orWouldPassItOn`. `aPlanThatTakesItForAnyObjectShouldWaitToo` is expected to fail.
