@@ -24,7 +24,6 @@
 **Left.**
 
 - The metric moves on once a build can see the field. Turns that ran meanwhile did not erase it, so the operator must repeat them, as the log and the manual say.
-- A field of which clients saw a part, or another form, is left out of the feed, since only the other build's code can show it. So is one that no build has had since format 7. Storing each state's shown form too would close the first, but not for the entries that the older build writes.
-- An accessor that masks its field is code, which reflection can't tell from the compiler's. Such a field counts as shown.
+- A field that only the other build's code can show is left out of the feed. So is one that no build has had since format 7. [A later fix](feed-misjudges-lacked-fields.md) gave the fields that were partly hidden, and left out those that an accessor had masked.
 
-**Tests.** `LackedFieldsTest`, of which `itShouldHaveTheShownPartOfAFieldThatWasPartlyHidden` is expected to fail.
+**Tests.** `LackedFieldsTest`.

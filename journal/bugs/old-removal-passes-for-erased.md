@@ -16,4 +16,4 @@
 
 **Fix.** A field that is already hidden when format 7 is agreed counts as hidden from the beginning. The alert then fires at once, and the operator repeats all earlier erasures.
 
-**Test.** The check.
+**Test.** The check, and `LackedFieldsTest.itCountsNoTurnAtAllIfTheFieldWasRemovedUnderTheLastRelease`.

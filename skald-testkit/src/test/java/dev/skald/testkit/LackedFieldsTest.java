@@ -13,12 +13,15 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Turn;
 import dev.skald.api.Unknown;
 import dev.skald.core.port.Settings;
+import dev.skald.model.wire.Format;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testsupport.OpenBug;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** A stored field that the running build lacks neither leaks nor passes for erased. */
@@ -89,13 +92,37 @@ class LackedFieldsTest {
   }
 
   @Test
-  void itShouldHaveTheShownPartOfAFieldThatWasPartlyHidden() throws Refusal {
-    Seen seen = followedUnder(OPEN, OPEN);
+  void itHasTheShownPartOfAFieldThatWasPartlyHidden() throws Refusal {
+    assertThat(followedUnder(OPEN, OPEN).card).contains(Map.of("brand", "visa"));
+  }
+
+  record Filtered(List<Line> lines, Optional<Pattern> filter) {
+    @Exposed
+    record Join() implements Event<Filtered> {
+      @Override
+      public Filtered apply(Filtered old, Turn<Filtered> turn) {
+        return new Filtered(List.of(), Optional.of(Pattern.compile("a+")));
+      }
+    }
+  }
+
+  record SeenFilter(List<Line> lines, Optional<String> filter) {}
+
+  @Test
+  void itShouldHaveAFieldThatOnlyTheOtherBuildsCodeCanShow() throws Refusal {
+    Sim sim = Sim.of(CLOSED);
+    sim.upgrade(
+        shop(new Filtered(List.of(), Optional.empty()))
+            .storeAs(Pattern.class, String.class, Pattern::pattern, Pattern::compile));
+    var customers = sim.follow(Filtered.class);
+    sim.send(new Filtered.Join(), "ada");
+    sim.upgrade(CLOSED);
+    SeenFilter seen = customers.as(SeenFilter.class).poll().getFirst().state().orElseThrow();
 
     OpenBug.expect(
         "the feed leaves out a lacked field that clients did not see as it is stored",
-        () -> assertThat(seen.card.toString()).contains("visa"),
-        () -> assertThat(seen.card).isEmpty());
+        () -> assertThat(seen.filter).contains("a+"),
+        () -> assertThat(seen.filter).isEmpty());
   }
 
   @Test
@@ -169,6 +196,27 @@ class LackedFieldsTest {
         ObjectType.of("customer", new Name(""))
             .withMigration(new Phone("", ""), phone -> new Name(phone.name));
     assertThat(hiddenSinceUnder(App.named("shop").object(migrated), cluster)).isZero();
+  }
+
+  @Test
+  void itCountsNoTurnAtAllIfTheFieldWasRemovedUnderTheLastRelease() {
+    App old = shop(new Name(""));
+    Cluster cluster =
+        new Cluster(shop(new Phone("", "")), new Layout(3, 1, 3, Settings.DEFAULT), 1, null);
+    for (Node node : cluster.nodes()) {
+      node.knowFormat(Format.oldestWritten());
+      node.crash();
+      node.start();
+    }
+    assertThat(hiddenSinceUnder(old, cluster)).isZero();
+    long erasedAt = cluster.time().trueMillis();
+
+    cluster.nodes().forEach(node -> node.knowFormat(Format.newest()));
+
+    assertThat(hiddenSinceUnder(old, cluster)).isPositive();
+    assertThat(cluster.node(1).host().clusterMap().agreement().erasedBefore(Long.MAX_VALUE))
+        .isLessThan(erasedAt);
+    assertThat(hiddenSinceUnder(shop(new NameAndRest("", Unknown.NONE)), cluster)).isZero();
   }
 
   private static long hiddenSinceUnder(App build, Cluster cluster) {

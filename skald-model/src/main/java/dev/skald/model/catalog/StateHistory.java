@@ -1,5 +1,6 @@
 package dev.skald.model.catalog;
 
+import dev.skald.model.json.ShownFields;
 import dev.skald.model.value.FirstValues;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
@@ -12,8 +13,8 @@ import java.util.TreeMap;
  * What a shard remembers of one object type from the builds that have led it.
  *
  * @param shapes the ids of its state's shapes, in the order in which they first came
- * @param shown the fields that clients saw whole under the last build that had them. Each has the
- *     place in {@code shapes} of the first.
+ * @param shown the {@link ShownFields} of the last build that had each. Each has the place in
+ *     {@code shapes} of the first.
  * @param firstValues as {@link FirstValues#all} gives them
  */
 public record StateHistory(

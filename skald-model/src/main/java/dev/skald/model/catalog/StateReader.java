@@ -100,7 +100,7 @@ public final class StateReader {
   }
 
   private String add(StoredType type, String stored, String shown, String path) {
-    if (lacked.keySet().stream().noneMatch(field -> field.startsWith(path + "/"))) {
+    if (!lacksWithin(path)) {
       return shown;
     }
     return switch (type) {
@@ -153,9 +153,44 @@ public final class StateReader {
           && (isLater || !record.keepsUnknown())
           && Member.named(name, members) == null
           && !DERIVED.get(record.type()).contains(name)) {
-        members.add(member.unmarked());
+        members.add(shownOf(member, inner));
       }
     }
     return Member.object(members);
+  }
+
+  private boolean lacksWithin(String path) {
+    return lacked.keySet().stream().anyMatch(field -> field.startsWith(path + "/"));
+  }
+
+  /** A stored value of a type that this build lacks, with only the shown fields of its records. */
+  private Member shownOf(Member stored, String path) {
+    Member plain = stored.unmarked();
+    if (!lacksWithin(path)) {
+      return plain;
+    } else if (plain.value().startsWith("[")) {
+      return plain.with(Member.array(shownOfItems(Member.ofArray(plain.value()), path)));
+    } else if (!plain.value().startsWith("{")) {
+      return plain;
+    }
+    List<Member> members = Member.ofObject(plain.value());
+    if (lacksWithin(path + ShownFields.ITEM)) {
+      return plain.with(Member.object(shownOfItems(members, path)));
+    }
+    String tag = Member.tagIn(members);
+    String record = tag.isEmpty() ? path : path + "/" + tag;
+    if (!lacked.containsKey(record + ShownFields.RECORD)) {
+      return plain;
+    }
+    return plain.with(
+        Member.object(
+            members.stream()
+                .filter(each -> each.isTag() || lacked.containsKey(record + "/" + each.name()))
+                .map(each -> shownOf(each, record + "/" + each.name()))
+                .toList()));
+  }
+
+  private List<Member> shownOfItems(List<Member> items, String path) {
+    return items.stream().map(item -> shownOf(item, path + ShownFields.ITEM)).toList();
   }
 }

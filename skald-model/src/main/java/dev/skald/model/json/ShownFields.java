@@ -1,6 +1,7 @@
 package dev.skald.model.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.model.value.StoredType;
 import dev.skald.model.value.StoredType.Choice;
@@ -8,21 +9,29 @@ import dev.skald.model.value.StoredType.Converted;
 import dev.skald.model.value.StoredType.Field;
 import dev.skald.model.value.StoredType.Mapping;
 import dev.skald.model.value.StoredType.Maybe;
+import dev.skald.model.value.StoredType.Raw;
 import dev.skald.model.value.StoredType.Sequence;
 import dev.skald.model.value.StoredType.Struct;
+import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Member;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Finds the stored fields of which clients see everything, so that their stored form is public. */
+/**
+ * Finds the stored fields that clients see as they are stored, but for any {@code WRITE_ONLY}
+ * fields inside them. A build that lacks such a field can show it with none of its code.
+ */
 public final class ShownFields {
   /** Stands in a path for any item of a list, or value of a map. */
   public static final String ITEM = "/*";
+
+  /** Ends a path at which there is a record, of which only the shown fields may be given. */
+  public static final String RECORD = "/";
 
   private final Map<String, Boolean> paths = new TreeMap<>();
   private final Set<StoredType> entered = new HashSet<>();
@@ -43,14 +52,15 @@ public final class ShownFields {
     }
     switch (type) {
       case Struct record -> {
+        paths.put(path + RECORD, true);
         for (Field field : record.fields()) {
-          boolean left = bare && leavesBare(record.type(), field);
-          paths.put(path + "/" + field.name(), left && showsAll(field.type()));
+          boolean left = bare && leavesBare(record.type(), field, ShownFields::isPlain);
+          paths.put(path + "/" + field.name(), left && showsAsStored(field.type()));
           add(field.type(), path + "/" + field.name(), left);
         }
       }
       case Choice choice -> {
-        boolean left = bare && hidesNothing(choice);
+        boolean left = bare && isBare(choice, ShownFields::isPlain);
         choice.members().forEach((tag, each) -> add(each, path + "/" + tag, left));
       }
       case Maybe maybe -> add(maybe.content(), path, bare);
@@ -61,37 +71,67 @@ public final class ShownFields {
     entered.remove(type);
   }
 
-  private static boolean leavesBare(Class<?> record, Field field) {
+  /** Tells the annotations that are allowed on a part of a class. */
+  private interface Rule {
+    boolean allows(Annotation found, AnnotatedElement element, Class<?> type);
+  }
+
+  private static boolean isPlain(Annotation found, AnnotatedElement element, Class<?> type) {
+    return found instanceof JsonFormat format
+        ? format.pattern().isEmpty() // A pattern may show only a part, such as the year.
+        : Annotations.isPlain(found, element, type);
+  }
+
+  private static boolean isPlainOrHides(Annotation found, AnnotatedElement element, Class<?> type) {
+    return isPlain(found, element, type)
+        || (found instanceof JsonProperty property
+            && property.access() == JsonProperty.Access.WRITE_ONLY);
+  }
+
+  /** Paths don't reach the depths of a recursive type, so that may hide nothing. */
+  private static boolean showsAsStored(StoredType type) {
+    List<StoredType> all = Stream.concat(Stream.of(type), type.descendants().stream()).toList();
+    return all.stream().allMatch(part -> isBare(part, ShownFields::isPlain))
+        || all.stream()
+            .allMatch(
+                part ->
+                    isBare(part, ShownFields::isPlainOrHides)
+                        && !part.descendants().contains(part));
+  }
+
+  private static boolean isBare(StoredType type, Rule rule) {
+    return switch (type) {
+      case Converted converted -> false;
+      case Raw raw -> true;
+      case Mapping map -> map.hasTextKeys();
+      case Struct record ->
+          allows(record.type(), Annotations.elements(record.type()), rule)
+              && record.fields().stream().allMatch(field -> leavesBare(record.type(), field, rule));
+      default ->
+          Annotations.isJdk(type.type())
+              || allows(type.type(), Annotations.elements(type.type()), rule);
+    };
+  }
+
+  private static boolean leavesBare(Class<?> record, Field field, Rule rule) {
     String name = record.getRecordComponents()[field.index()].getName();
-    return hidesNothing(
-        record,
-        element ->
-            !(element instanceof Member member)
-                || member.getName().equals(name)
-                || element.isAnnotationPresent(JsonValue.class));
+    Stream<AnnotatedElement> members =
+        Annotations.elements(record)
+            .filter(
+                element ->
+                    !(element instanceof Member member)
+                        || member.getName().equals(name)
+                        || element.isAnnotationPresent(JsonValue.class));
+    Stream<AnnotatedElement> parameters =
+        Stream.of(record.getDeclaredConstructors())
+            .filter(made -> made.getParameterCount() == record.getRecordComponents().length)
+            .map(made -> made.getParameters()[field.index()]);
+    return PlainAccessors.returnsField(record, name)
+        && allows(record, Stream.concat(members, parameters), rule);
   }
 
-  private static boolean showsAll(StoredType type) {
-    return Stream.concat(Stream.of(type), type.descendants().stream())
-        .allMatch(ShownFields::hidesNothing);
-  }
-
-  private static boolean hidesNothing(StoredType type) {
-    return !(type instanceof Converted)
-        && (Annotations.isJdk(type.type())
-            || type instanceof StoredType.Raw
-            || hidesNothing(type.type(), element -> true));
-  }
-
-  private static boolean hidesNothing(Class<?> type, Predicate<AnnotatedElement> counts) {
-    return Annotations.elements(type)
-        .filter(counts)
-        .allMatch(
-            element ->
-                Annotations.on(element)
-                    .allMatch(
-                        found ->
-                            found instanceof JsonFormat
-                                || Annotations.isPlain(found, element, type)));
+  private static boolean allows(Class<?> type, Stream<AnnotatedElement> elements, Rule rule) {
+    return elements.allMatch(
+        element -> Annotations.on(element).allMatch(found -> rule.allows(found, element, type)));
   }
 }

@@ -42,6 +42,10 @@ public record Member(String name, String head, String value) {
     return tag == null ? "" : readerOf(tag.value).string();
   }
 
+  public boolean isTag() {
+    return name.equals(Names.TAG);
+  }
+
   public Member with(String json) {
     return new Member(name, head, json);
   }

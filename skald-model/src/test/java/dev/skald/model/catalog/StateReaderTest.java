@@ -1,0 +1,167 @@
+package dev.skald.model.catalog;
+
+import static com.fasterxml.jackson.annotation.JsonProperty.Access.WRITE_ONLY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.skald.api.App;
+import dev.skald.api.Unknown;
+import dev.skald.model.value.UnknownFields;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What a build that has been rolled back shows of the fields that it lacks. */
+class StateReaderTest {
+  record Bare(long cents) {}
+
+  private static ObjectModel modelOf(Record initial) {
+    return requireNonNull(new Catalog(App.named("shop").object("it", initial)).object("it"));
+  }
+
+  private static String shownByItsOwnBuild(Record state) {
+    return new String(modelOf(state).show(state), UTF_8);
+  }
+
+  /** The {@code state}, once the builds of those states have led after its own, and then Bare's. */
+  private static String shownAfterRollback(Record state, Record... between) {
+    ObjectModel bare = modelOf(new Bare(0));
+    ObjectModel own = modelOf(state);
+    StateHistory history = new StateReader(bare, "bare", StateHistory.NONE).history();
+    history = new StateReader(own, "own", history).history();
+    for (Record each : between) {
+      history = new StateReader(modelOf(each), "between", history).history();
+    }
+    byte[] stored = own.write(state, new UnknownFields(), 0);
+    StateReader reader = new StateReader(bare, "bare", history);
+    byte[] shown = bare.show(reader.read(0, stored, new UnknownFields()));
+    return new String(reader.addLacked(shown, stored), UTF_8);
+  }
+
+  record Card(String brand, @JsonProperty(access = WRITE_ONLY) String number) {}
+
+  record Secret(@JsonProperty(access = WRITE_ONLY) String word) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Means {
+    record Saved(Card card, @JsonProperty(access = WRITE_ONLY) String token) implements Means {}
+
+    record Cash() implements Means {}
+  }
+
+  record Cards(
+      long cents,
+      Optional<Card> none,
+      List<List<Card>> lists,
+      Map<String, Card> named,
+      List<Means> means,
+      Secret secret,
+      Object raw) {}
+
+  @Test
+  void aPartlyHiddenFieldIsGivenJustAsItWasShown() {
+    Card card = new Card("visa", "4242");
+    Cards state =
+        new Cards(
+            1,
+            Optional.empty(),
+            List.of(List.of(card), List.of()),
+            Map.of("@type", card),
+            List.of(new Means.Saved(card, "4242"), new Means.Cash()),
+            new Secret("4242"),
+            Map.of("a", List.of(1)));
+
+    assertThat(shownAfterRollback(state))
+        .isEqualTo(shownByItsOwnBuild(state))
+        .doesNotContain("4242");
+  }
+
+  record Iban(String number) {
+    @Override
+    public String number() {
+      return "****";
+    }
+  }
+
+  record Masked(long cents, String pin, String hint, String password, Iban iban, double rate) {
+    static final double LARGE_CONSTANT = 1.5e300;
+
+    @Override
+    public String pin() {
+      return "*".repeat(pin.length());
+    }
+
+    @Override
+    public String password() {
+      return hint;
+    }
+
+    public String password(int unused) {
+      return password;
+    }
+  }
+
+  @Test
+  void aFieldThatItsAccessorMaskedIsLeftOut() {
+    Masked state = new Masked(1, "4242", "pet", "4242", new Iban("4242"), Masked.LARGE_CONSTANT);
+
+    assertThat(shownByItsOwnBuild(state)).doesNotContain("4242");
+    assertThat(shownAfterRollback(state)).contains("pet", "rate").doesNotContain("4242");
+  }
+
+  record ByParameter(long cents, String pin) {
+    ByParameter(long cents, @JsonProperty(access = WRITE_ONLY) String pin) {
+      this.cents = cents;
+      this.pin = pin;
+    }
+  }
+
+  @Test
+  void soIsOneThatItsConstructorHid() {
+    ByParameter state = new ByParameter(1, "4242");
+
+    assertThat(shownAfterRollback(state)).isEqualTo(shownByItsOwnBuild(state));
+  }
+
+  record Born(long cents, @JsonFormat(pattern = "yyyy") LocalDate birthday) {}
+
+  @Test
+  void andADateOfWhichAPatternShowedAPart() {
+    assertThat(shownAfterRollback(new Born(1, LocalDate.of(1990, 5, 17)))).doesNotContain("17");
+  }
+
+  record Chain(Card card, Optional<Chain> next) {}
+
+  record Key(int x, int y) {}
+
+  record Deep(long cents, Chain chain, Map<Key, Card> paired) {}
+
+  @Test
+  void andOneWhoseHiddenPartsNoPathReaches() {
+    Card card = new Card("visa", "4242");
+    Chain chain = new Chain(card, Optional.of(new Chain(card, Optional.empty())));
+
+    assertThat(shownAfterRollback(new Deep(1, chain, Map.of(new Key(1, 2), card))))
+        .isEqualTo("{\"cents\":1}");
+  }
+
+  record OpenCard(String brand, Unknown rest) {}
+
+  record HasOpenCard(long cents, OpenCard card) {}
+
+  record HasCard(long cents, Card card) {}
+
+  @Test
+  void aHiddenFieldStaysHiddenThroughTwoRollbacks() {
+    HasCard state = new HasCard(1, new Card("visa", "4242"));
+
+    assertThat(shownAfterRollback(state, new HasOpenCard(0, new OpenCard("", Unknown.NONE))))
+        .isEqualTo(shownByItsOwnBuild(state));
+  }
+}
