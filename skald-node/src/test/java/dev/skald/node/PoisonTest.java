@@ -23,7 +23,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +36,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
 /** A stored event whose handler misbehaves on whichever real process runs it. */
@@ -48,7 +52,10 @@ public class PoisonTest {
     FILLS_THE_HEAP_GRADUALLY,
     FILLS_A_THIRD_AT_ONCE,
     EXITS,
-    EXITS_IN_BLOCKING_CODE
+    EXITS_IN_BLOCKING_CODE,
+    HALTS,
+    LEAKS_FROM_OTHER_THREADS,
+    LEAKS_IN_BLOCKING_CODE
   }
 
   public record Taster(int tastes) {
@@ -81,6 +88,9 @@ public class PoisonTest {
           case ASKS_FOR_TOO_MUCH -> held.add(new long[1 << 30]);
           case EXITS -> exit();
           case EXITS_IN_BLOCKING_CODE -> turn.call(new Lab.Analyse());
+          case HALTS -> Runtime.getRuntime().halt(1);
+          case LEAKS_FROM_OTHER_THREADS -> CompletableFuture.runAsync(Lab::leak).join();
+          case LEAKS_IN_BLOCKING_CODE -> turn.call(new Lab.Culture());
           case FILLS_THE_HEAP -> fill(held, Long.MAX_VALUE);
           case FILLS_THE_HEAP_GRADUALLY -> fill(held, 0);
           case FILLS_A_THIRD_AT_ONCE -> fill(held, Runtime.getRuntime().maxMemory() / 3);
@@ -128,6 +138,20 @@ public class PoisonTest {
   }
 
   public record Lab() {
+    private static final Queue<long[]> LEAKED = new ConcurrentLinkedQueue<>();
+
+    static String leak() {
+      while (LEAKED.add(new long[100])) {}
+      return "";
+    }
+
+    public record Culture() implements Action<Lab, String> {
+      @Override
+      public CompletionStage<String> run(Lab lab, Attempt attempt) {
+        return attempt.blocking(Lab::leak);
+      }
+    }
+
     public record Analyse() implements Action<Lab, String> {
       @Override
       public CompletionStage<String> run(Lab lab, Attempt attempt) {
@@ -174,13 +198,18 @@ public class PoisonTest {
 
   private void launchNodes() throws IOException {
     for (var node : nodes) {
-      processes.add(
-          ProcessTest.launch(PoisonTest.class, node.config(), log(processes.size()), "-Xmx256m"));
+      launch(node);
     }
     for (int node = 0; node < nodes.size(); node++) {
       int each = node;
       eventually(() -> assertThat(send(each, "GET", "/health", "").statusCode()).isEqualTo(200));
     }
+  }
+
+  private Process launch(ClusterSetup.Node node) throws IOException {
+    processes.add(
+        ProcessTest.launch(PoisonTest.class, node.config(), log(processes.size()), "-Xmx256m"));
+    return processes.getLast();
   }
 
   @AfterEach
@@ -279,17 +308,48 @@ public class PoisonTest {
     start(1, "30s");
     var unused = catchThrowable(() -> post(Poison.EXITS_IN_BLOCKING_CODE, "once"));
     processes.getFirst().waitFor();
-    processes.add(
-        ProcessTest.launch(PoisonTest.class, nodes.getFirst().config(), log(1), "-Xmx256m"));
-    processes.getLast().waitFor();
 
     launchNodes();
 
-    eventually(
-        () ->
-            assertThat(ask("GET", "/v1/admin/stalled", "").toString())
-                .contains("process has ended"));
-    assertThat(printed("analysing")).isEqualTo(2);
+    awaitPutOff();
+    assertThat(printed("analysing")).isOne();
+  }
+
+  @Test
+  void itsNodeTellsTheNextLeaderBeforeItStops() throws Exception {
+    start(3, "30s");
+    var unused = catchThrowable(() -> post(Poison.EXITS_IN_BLOCKING_CODE, "once"));
+
+    awaitPutOff();
+
+    assertThat(printed("analysing")).isOne();
+  }
+
+  /** The supervisor starts each node again. The first wait is at least 30 s. */
+  @ParameterizedTest
+  @EnumSource(names = {"HALTS", "LEAKS_FROM_OTHER_THREADS", "LEAKS_IN_BLOCKING_CODE"})
+  void codeThatEndsItsProcessAtOnceStopsNoThirdNode(Poison poison) throws Exception {
+    start(3, "30s");
+    List<Process> running = new ArrayList<>(processes);
+    var unused = catchThrowable(() -> post(poison, "once"));
+
+    while (catchThrowable(() -> assertThat(stalled()).containsAnyOf("process has ended", "did not return")) != null) {
+      for (int node = 0; node < nodes.size(); node++) {
+        if (!running.get(node).isAlive()) {
+          running.set(node, launch(nodes.get(node)));
+        }
+      }
+      assertThat(processes.size() - nodes.size()).as("deaths").isLessThanOrEqualTo(2);
+      Thread.sleep(200);
+    }
+  }
+
+  private void awaitPutOff() {
+    eventually(() -> assertThat(stalled()).contains("process has ended"));
+  }
+
+  private String stalled() throws Exception {
+    return ask("GET", "/v1/admin/stalled", "").toString();
   }
 
   /** The load makes other threads need memory too. */
@@ -372,6 +432,7 @@ public class PoisonTest {
       throws InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(nodes.get(node).http().resolve(path))
+            .timeout(Duration.ofSeconds(20))
             .header("Authorization", "Bearer " + token)
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     try {

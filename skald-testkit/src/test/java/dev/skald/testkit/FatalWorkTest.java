@@ -123,7 +123,9 @@ class FatalWorkTest {
   private final int[] deathsByNode = new int[3];
   private int deathsLeft;
   private int deaths;
+  private int deathsBesideAnother;
   private int returns;
+  private long restartMillis = 3000;
 
   @BeforeEach
   void start() {
@@ -211,7 +213,69 @@ class FatalWorkTest {
     OpenBug.expect(
         "The next leader can't tell such a death from a kill, so it runs the work too",
         () -> assertThat(deaths).isOne(),
-        () -> assertThat(deaths).isBetween(2, 6));
+        () -> assertThat(deaths).isEqualTo(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3000, 20_000})
+  void itStopsNoThirdNodeAndLaterTriesLeaveAMajority(int millisToRestart) {
+    restartMillis = millisToRestart;
+    deathsLeft = Integer.MAX_VALUE;
+    call(new Album.Order("odd"), "order");
+
+    cluster.time().runFor(30_000);
+    assertThat(deaths).isEqualTo(2);
+
+    cluster.time().runFor(900_000);
+    assertThat(deathsBesideAnother).isLessThanOrEqualTo(1);
+    assertThat(deaths).isBetween(3, 6);
+    assertThat(stalled("what")).containsExactly("schedule odd");
+  }
+
+  @Test
+  void soundWorkDoesNotWaitForGoodForANodeThatNeverReturns() {
+    deathsLeft = 3;
+    call(new Album.Order("odd"), "order");
+    cluster.time().runUntil(() -> deaths == 2, 10_000);
+    restartMillis = 86_400_000;
+
+    cluster.time().runFor(150_000);
+
+    assertThat(deaths).isEqualTo(3);
+    assertThat(returns).isOne();
+  }
+
+  @Test
+  void norForLeadersThatChangeMoreOftenThanItWaits() {
+    deathsLeft = 3;
+    call(new Album.Order("odd"), "order");
+    cluster.time().runUntil(() -> deaths == 3, 120_000);
+
+    for (int round = 0; round < 20; round++) {
+      cluster.time().runFor(20_000);
+      Node leader = leader();
+      leader.pause();
+      cluster.time().runFor(3000);
+      leader.resume();
+    }
+
+    assertThat(returns).isOne();
+  }
+
+  @Test
+  void killsOfSeveralNodesInABusyHandlerDoNotAddUp() {
+    for (int round = 0; round < 6; round++) {
+      deathsLeft = 1;
+      call(new Album.Order("odd"), "order");
+      for (int second = 0; second < 12; second++) {
+        cluster.time().runFor(1000);
+        if (second > 5) {
+          assertThat(call(new Album.Render("odd"), "render").status()).isEqualTo(200);
+        }
+      }
+    }
+
+    assertThat(deaths).isEqualTo(6);
   }
 
   @Test
@@ -274,8 +338,9 @@ class FatalWorkTest {
     deaths++;
     Node node = leader();
     deathsByNode[node.index()]++;
+    deathsBesideAnother += cluster.nodes().stream().allMatch(Node::up) ? 0 : 1;
     node.crash();
-    cluster.time().afterMillis(3000, node::start);
+    cluster.time().afterMillis(restartMillis, node::start);
   }
 
   private Node leader() {

@@ -87,7 +87,7 @@ public final class Host {
             growth,
             new Leaders(clusterMap),
             new RejoinPacer(),
-            new SlowCode(new FatalWork(storage.runningWork())),
+            new SlowCode(new FatalWork(storage.runningWork(), loops.getFirst().millis())),
             observer,
             loops.getFirst().random().nextLong() | 1);
     clusterMap.placeAs(Placements.of(env.catalog().manifest().parts()));

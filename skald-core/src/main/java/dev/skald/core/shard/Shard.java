@@ -78,6 +78,7 @@ final class Shard implements Replica.Owner {
   private final MissedDeletions deletions;
   private final RetainedCuts retainedCuts;
   private final HungCode hungCode = new HungCode();
+  private final SuspectReports suspects;
   private final AnswersAwaited awaited = new AnswersAwaited();
   private final Consumer<AnswersOwed> onOwed;
   private final UnreadableWork unreadableWork;
@@ -127,6 +128,7 @@ final class Shard implements Replica.Owner {
     this.onOwed = onOwed;
     lastIndexAtOpen = log.lastIndex();
     placement = new LeaderPlacement(env, loop);
+    suspects = new SuspectReports(env, loop, spec);
     if (spec.isOn(env.node())) {
       env.claims().behind(loop.millis());
     }
@@ -258,6 +260,7 @@ final class Shard implements Replica.Owner {
         if (frame.varint() != spec.generation()) {
           loop.send(node, env.clusterMap().about(spec.id()).toFrame());
         } else if (replica.hears(node)) {
+          suspects.heard(node);
           if (clock.read(node, frame, leads()) && leads()) {
             LOG.warn(
                 "Shard {} gets a new leader, since this machine may have been suspended, or else n{}'s clock is fast.",
@@ -274,6 +277,7 @@ final class Shard implements Replica.Owner {
       case CLAIM -> placement.claimedBy(node, frame, spec);
       case OFFER -> placement.offered(node, frame, replica.leader());
       case LATE_ANSWER -> awaited.receive(frame, loop.millis());
+      case SUSPECTS -> suspects.receive(node, frame);
       case SPLIT_NOTICE -> checkpoints.hurry();
       default -> leaderFrames.receive(speculation(), node, kind, frame);
     }
@@ -443,6 +447,7 @@ final class Shard implements Replica.Owner {
     ShardSpec begun = LostChanges.asBegun(spec, state, env.clusterMap());
     Context context = new Context(env, begun, loop, state, clock, counters);
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
+    context.user.awaitReplicas(() -> suspects.anyUnheard(spec));
     Leader leader = new Leader(context, unreadableWork);
     leader.await(awaited);
     hungCode.forEach(leader::quarantine);
@@ -460,6 +465,7 @@ final class Shard implements Replica.Owner {
     this.term = term;
     leaderFrames.leaderChanged(node);
     placement.leaderChanged(node);
+    suspects.leaderChanged();
     env.leaders().observe(spec.id(), node);
     if (proposer != null && (term != proposer.term() || node != env.node())) {
       stopLeading(node);
@@ -627,6 +633,7 @@ final class Shard implements Replica.Owner {
     if (!leads()) {
       awaited.forgetIfLapsed(loop.millis());
     }
+    suspects.tick();
     hungCode.forgetOld(loop.millis());
     hungCode.forgetResumed(env.slowCode(), state);
     if (proposer != null) {

@@ -114,6 +114,7 @@ public final class ShardRunner {
     boolean forAnyReplica =
         kind == Frames.Kind.REPLICATION
             || kind == Frames.Kind.MOVE_POLL
+            || kind == Frames.Kind.SUSPECTS
             || kind == Frames.Kind.LATE_ANSWER;
     if (supervisor == null
         || supervisor.uninvited()

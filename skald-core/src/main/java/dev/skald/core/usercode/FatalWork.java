@@ -8,74 +8,56 @@ import dev.skald.model.catalog.CodeName;
 import dev.skald.model.wire.Bytes;
 import java.lang.invoke.VarHandle;
 import java.nio.LongBuffer;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts how often this node's process has ended in the middle of each piece of work. Work is noted
- * by its fingerprint, for as long as its code runs, in a page that outlives the process. Any thread
- * may use it.
- *
- * <p>No count proves guilt, since a process can be killed at any moment. So a count only ever makes
- * work wait, and a page that is lost, stale or damaged can only cost time.
+ * Notes each piece of work by its fingerprint, for as long as its code runs, in a page that outlives
+ * the process. What the next process finds there joins its {@link Suspects}. Any thread may use it.
  */
 public final class FatalWork {
-  /** The page ends with this many pairs of a fingerprint and its count, the latest first. */
-  private static final int SUSPECTS = 64;
+  /** The page begins with slots for running work, of which a free one holds 0. Suspects follow. */
+  private static final int SLOTS = Storage.RUNNING_WORK_LONGS - 2 * Suspects.MOST;
 
-  /** It begins with slots for the fingerprints of running work. A free one holds 0. */
-  private static final int SLOTS = Storage.RUNNING_WORK_LONGS - 2 * SUSPECTS;
+  /** The last slots keep work that has run out of memory, which may yet halt the node. */
+  private static final int SLOTS_KEPT = 8;
 
   private static final int NO_SLOT = -1;
 
   /** Keeps the slots that two shards try first off one cache line. */
   private static final int SPREAD = 16;
 
-  /** By the number of deaths. One is what any kill leaves. */
-  private static final long[] WAIT_MILLIS = {0, 0, 30_000, 600_000, 3_600_000};
+  public final Suspects suspects;
 
   private final LongBuffer page;
-  private final AtomicIntegerArray taken = new AtomicIntegerArray(SLOTS);
+  private final AtomicIntegerArray taken = new AtomicIntegerArray(SLOTS - SLOTS_KEPT);
   private final AtomicInteger users = new AtomicInteger();
-  private final Map<Long, Long> deaths = new ConcurrentHashMap<>();
 
   /** The work that is in blocking code, by what tells whether its thread is ending the process. */
   private final Map<BooleanSupplier, Long> blocked = new ConcurrentHashMap<>();
 
   /** Reads what the last process left in {@code page}. */
-  public FatalWork(LongBuffer page) {
+  public FatalWork(LongBuffer page, long now) {
     this.page = page;
-    Map<Long, Long> earlier = new LinkedHashMap<>();
-    for (int at = SLOTS; at < SLOTS + 2 * SUSPECTS; at += 2) {
-      earlier.put(page.get(at), Math.clamp(page.get(at + 1), 0L, WAIT_MILLIS.length - 1L));
-    }
-    Map<Long, Long> latestFirst = new LinkedHashMap<>();
-    for (int slot = 0; slot < SLOTS; slot++) {
-      latestFirst.put(page.get(slot), earlier.getOrDefault(page.get(slot), 0L) + 1);
-      page.put(slot, 0);
-    }
-    earlier.forEach(latestFirst::putIfAbsent);
-    latestFirst.entrySet().removeIf(suspect -> suspect.getKey() == 0 || suspect.getValue() == 0);
-    var suspects = latestFirst.entrySet().iterator();
-    for (int at = SLOTS; at < SLOTS + 2 * SUSPECTS; at += 2) {
-      Map.Entry<Long, Long> suspect = suspects.hasNext() ? suspects.next() : Map.entry(0L, 0L);
-      page.put(at, suspect.getKey()).put(at + 1, suspect.getValue());
-      if (suspect.getKey() != 0) {
-        deaths.put(suspect.getKey(), suspect.getValue());
-      }
-    }
+    suspects = new Suspects(page.slice(SLOTS, 2 * Suspects.MOST), now);
+    IntStream.range(0, SLOTS)
+        .mapToLong(page::get)
+        .filter(work -> work != 0)
+        .distinct()
+        .forEach(suspects::diedIn);
+    page.put(0, new long[SLOTS]);
   }
 
   /** For a leader that runs outside any cluster. */
   static FatalWork inMemory() {
-    return new FatalWork(LongBuffer.allocate(Storage.RUNNING_WORK_LONGS));
+    return new FatalWork(LongBuffer.allocate(Storage.RUNNING_WORK_LONGS), 0);
   }
 
   /** Names a run of some code on some input, in the same way in each process. It is never 0. */
@@ -93,7 +75,7 @@ public final class FatalWork {
 
   /** Gives a leader the slot at which to begin looking for a free one. */
   int firstSlot() {
-    return Math.floorMod(users.getAndAdd(SPREAD), SLOTS);
+    return Math.floorMod(users.getAndAdd(SPREAD), taken.length());
   }
 
   /** Runs the work's code. It goes unnoted if threads that never returned have all the slots. */
@@ -107,15 +89,27 @@ public final class FatalWork {
       page.put(slot, work);
       VarHandle.releaseFence(); // Nothing in this process reads it, so it could be left out.
       return code.run();
+    } catch (OutOfMemoryError exhausted) {
+      keepNoted(work);
+      throw exhausted;
     } finally {
       page.put(slot, 0);
       taken.setRelease(slot, 0);
     }
   }
 
+  /** Its own thread is often the first to find the heap full, and has left before the node halts. */
+  private void keepNoted(long work) {
+    page.put(keptSlot(work), work);
+  }
+
+  private static int keptSlot(long work) {
+    return SLOTS - 1 - Math.floorMod(work >> 1, SLOTS_KEPT);
+  }
+
   private int takeSlot(int firstSlot) {
-    for (int tried = 0; tried < SLOTS; tried++) {
-      int slot = (firstSlot + tried) % SLOTS;
+    for (int tried = 0; tried < taken.length(); tried++) {
+      int slot = (firstSlot + tried) % taken.length();
       if (taken.compareAndSet(slot, 0, 1)) {
         return slot;
       }
@@ -125,7 +119,7 @@ public final class FatalWork {
 
   /**
    * An attempt's continuations, which count as one piece of work, since the return of one clears no
-   * other. Its blocking code is noted only if it is seen to end the process: sound calls are
+   * other. Its blocking code is noted only if it is seen to exit or to run out of memory: sound calls are
    * blocked whenever a busy node stops.
    */
   public final class Sequel {
@@ -147,6 +141,9 @@ public final class FatalWork {
         blocked.put(exiting, work);
         try {
           return code.call();
+        } catch (OutOfMemoryError exhausted) {
+          keepNoted(work);
+          throw exhausted;
         } finally {
           blocked.remove(exiting);
         }
@@ -155,44 +152,19 @@ public final class FatalWork {
 
     /** The attempt has run to its end. */
     public void acquit() {
-      if (suspects(work)) {
-        FatalWork.this.acquit(work);
+      if (suspects.contains(work)) {
+        suspects.acquit(work);
       }
     }
   }
 
-  /** The node is stopping. Notes any blocking code that has called {@code System.exit}. */
+  /** The node is stopping. Blames any blocking code that has called {@code System.exit}. */
   public void noteExits() {
     blocked.forEach(
         (exiting, work) -> {
-          int slot = exiting.getAsBoolean() ? takeSlot(0) : NO_SLOT;
-          if (slot != NO_SLOT) {
-            page.put(slot, work);
+          if (exiting.getAsBoolean()) {
+            suspects.caught(work);
           }
         });
-  }
-
-  /** Whether the process has ended in that work since a run of it last committed here. */
-  boolean suspects(long work) {
-    return !deaths.isEmpty() && deaths.containsKey(work);
-  }
-
-  /**
-   * How long each leader on this node makes the work wait. It varies with the work, to part a
-   * culprit from what happened to run beside it.
-   */
-  long waitMillis(long work) {
-    long least = WAIT_MILLIS[(int) Math.min(deaths.getOrDefault(work, 0L), WAIT_MILLIS.length - 1)];
-    return least + Math.floorMod(work, least + 1) / 2;
-  }
-
-  /** A run of the work has committed. */
-  void acquit(long work) {
-    deaths.remove(work);
-    for (int at = SLOTS; at < SLOTS + 2 * SUSPECTS; at += 2) {
-      if (page.get(at) == work) {
-        page.put(at + 1, 0);
-      }
-    }
   }
 }

@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +44,8 @@ public final class UserCode {
       "its code did not return, or took too much memory; it is not run again until an operator retries it";
 
   private static final String FATAL =
-      "this node's process has ended more than once while it ran this work, which waits before it is"
-          + " tried again; deploy a fix and retry it, or pause its handler";
+      "a node's process has ended while it ran this work, which waits before it is tried again;"
+          + " deploy a fix and retry it, or pause its handler";
 
   private static final int MOST_WAIVED = 1024;
   private static final long SECOND_NANOS = 1_000_000_000;
@@ -68,11 +69,10 @@ public final class UserCode {
   private final int firstSlot;
   private final Consumer<Runnable> afterCommit;
 
-  /**
-   * When suspected work may run. Each leader waits afresh, so a node that the work has just stopped
-   * has time to come back before the next one tries.
-   */
-  private final Map<Long, Long> suspectsWaitUntil = new HashMap<>();
+  /** When this leader first put suspected work off. */
+  private final Map<Long, Long> putOffAt = new HashMap<>();
+
+  private BooleanSupplier replicaUnheard = () -> false;
 
   /** The owners that an operator has lately retried, the latest last. Their work does not wait. */
   private final SequencedSet<Address> waived = new LinkedHashSet<>();
@@ -135,6 +135,11 @@ public final class UserCode {
     outOfMemory = listener;
   }
 
+  /** Gives it what tells whether a replica has been silent since this leader was elected. */
+  public void awaitReplicas(BooleanSupplier anyUnheard) {
+    replicaUnheard = anyUnheard;
+  }
+
   /**
    * Makes an {@code input} from which function runs, and on what. Runs with the same owner, name
    * and input wait together once the process has ended in them, and any one that commits clears the
@@ -186,15 +191,20 @@ public final class UserCode {
   }
 
   private void checkWait(Address owner, CodeName name, long work) throws Failure {
-    long wait = fatalWork.suspects(work) ? fatalWork.waitMillis(work) : 0;
-    if (wait == 0 || waived.contains(owner)) {
+    Suspects suspects = fatalWork.suspects;
+    if (!suspects.contains(work) || waived.contains(owner)) {
       return;
     }
     long now = loop.millis();
-    if (suspectsWaitUntil.putIfAbsent(work, now + wait) == null) {
-      LOG.error("Work of {} is put off for {} s: {}.", name, wait / 1000, FATAL);
+    long wait = suspects.millisToWait(work, now);
+    if (replicaUnheard.getAsBoolean()) {
+      long waited = now - putOffAt.getOrDefault(work, now);
+      wait = Math.max(wait, suspects.millisToAwaitReplica(work, now) - waited);
     }
-    if (now < suspectsWaitUntil.getOrDefault(work, now)) {
+    if (wait > 0) {
+      if (putOffAt.putIfAbsent(work, now) == null) {
+        LOG.error("Work of {} is put off for up to {} s: {}.", name, wait / 1000, FATAL);
+      }
       throw Failure.notNow(FATAL);
     }
   }
@@ -253,9 +263,9 @@ public final class UserCode {
       throws Refusal, Failure {
     long work = fatalWork.fingerprint(owner, name, input);
     checkWait(owner, name, work);
-    if (fatalWork.suspects(work)) {
+    if (fatalWork.suspects.contains(work)) {
       // Its return would prove less: an equal message later in the batch may be the fatal one.
-      afterCommit.accept(() -> fatalWork.acquit(work));
+      afterCommit.accept(() -> fatalWork.suspects.acquit(work));
     }
     long began = loop.nanos();
     long waited = timed ? loop.waitedForCoreNanos(began - FORGIVEN_NANOS) : 0;
