@@ -325,21 +325,23 @@ public class PoisonTest {
     assertThat(printed("analysing")).isOne();
   }
 
-  /** The supervisor starts each node again. The first wait is at least 30 s. */
+  /** A supervisor starts each node again, and the client repeats its request. */
   @ParameterizedTest
   @EnumSource(names = {"HALTS", "LEAKS_FROM_OTHER_THREADS", "LEAKS_IN_BLOCKING_CODE"})
   void codeThatEndsItsProcessAtOnceStopsNoThirdNode(Poison poison) throws Exception {
     start(3, "30s");
     List<Process> running = new ArrayList<>(processes);
-    var unused = catchThrowable(() -> post(poison, "once"));
 
-    while (catchThrowable(() -> assertThat(stalled()).containsAnyOf("process has ended", "did not return")) != null) {
+    while (catchThrowable(
+            () -> assertThat(stalled()).containsAnyOf("process has ended", "did not return"))
+        != null) {
       for (int node = 0; node < nodes.size(); node++) {
         if (!running.get(node).isAlive()) {
           running.set(node, launch(nodes.get(node)));
         }
       }
       assertThat(processes.size() - nodes.size()).as("deaths").isLessThanOrEqualTo(2);
+      var unused = catchThrowable(() -> post(poison, "once"));
       Thread.sleep(200);
     }
   }

@@ -1,6 +1,7 @@
 package dev.skald.simulation.lab;
 
 import dev.skald.testkit.cluster.Hang;
+import dev.skald.testkit.cluster.MidTurn;
 
 /**
  * Makes a handler throw or hang the first {@code times} that it runs, after it has done its work.
@@ -18,6 +19,7 @@ public record Flaw(String tag, int times, boolean hangs) {
 
   /** Gives {@code result} back, unless the flaw strikes. */
   <T> T pass(T result) {
+    MidTurn.reached();
     if (times > 0 && Lab.strikes(tag, times)) {
       if (!hangs) {
         throw new IllegalStateException("flaw " + tag);

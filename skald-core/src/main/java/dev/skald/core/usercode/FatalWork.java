@@ -19,12 +19,13 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notes each piece of work by its fingerprint, for as long as its code runs, in a page that outlives
- * the process. What the next process finds there joins its {@link Suspects}. Any thread may use it.
+ * Notes each piece of work by its fingerprint, for as long as its code runs, in a page that
+ * outlives the process. What the next process finds there joins its {@link Suspects}. Any thread
+ * may use it.
  */
 public final class FatalWork {
   /** The page begins with slots for running work, of which a free one holds 0. Suspects follow. */
-  private static final int SLOTS = Storage.RUNNING_WORK_LONGS - 2 * Suspects.MOST;
+  public static final int SLOTS = Storage.RUNNING_WORK_LONGS - 2 * Suspects.MOST;
 
   /** The last slots keep work that has run out of memory, which may yet halt the node. */
   private static final int SLOTS_KEPT = 8;
@@ -98,7 +99,9 @@ public final class FatalWork {
     }
   }
 
-  /** Its own thread is often the first to find the heap full, and has left before the node halts. */
+  /**
+   * Its own thread is often the first to find the heap full, and has left before the node halts.
+   */
   private void keepNoted(long work) {
     page.put(keptSlot(work), work);
   }
@@ -119,8 +122,8 @@ public final class FatalWork {
 
   /**
    * An attempt's continuations, which count as one piece of work, since the return of one clears no
-   * other. Its blocking code is noted only if it is seen to exit or to run out of memory: sound calls are
-   * blocked whenever a busy node stops.
+   * other. Its blocking code is noted only if it is seen to exit or to run out of memory: sound
+   * calls are blocked whenever a busy node stops.
    */
   public final class Sequel {
     private final long work;

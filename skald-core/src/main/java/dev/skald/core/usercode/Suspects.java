@@ -4,8 +4,8 @@ import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import java.nio.LongBuffer;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -123,8 +123,7 @@ public final class Suspects {
    * died in it too, and this leader's death would then take the shard's majority.
    */
   synchronized long millisToAwaitReplica(long work, long now) {
-    boolean news =
-        isNews(work, now) || totals.getOrDefault(work, 0) > own.getOrDefault(work, 0);
+    boolean news = isNews(work, now) || totals.getOrDefault(work, 0) > own.getOrDefault(work, 0);
     return news ? WAIT_MILLIS[0] : 0;
   }
 

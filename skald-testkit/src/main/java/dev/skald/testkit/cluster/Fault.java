@@ -10,7 +10,7 @@ public enum Fault {
   ONE_WAY_PARTITION,
   /** A process freezes. */
   PAUSE,
-  /** A process is killed. */
+  /** A process is killed, in the middle of some turns. */
   CRASH,
   /** A process is killed as it saves a checkpoint or moves a snapshot. */
   CRASH_WHILE_SAVING,

@@ -211,7 +211,7 @@ public final class Nemesis {
       case PARTITION -> forAWhile(network.isolate(sideOf(node)));
       case ONE_WAY_PARTITION -> cutOneWay(node);
       case PAUSE -> pause(node);
-      case CRASH -> node.up() && stop(node, Node::crash);
+      case CRASH -> node.up() && stop(node, Node::crashInTurns);
       case CRASH_WHILE_SAVING -> crashWhileSaving();
       case GRACEFUL_RESTART -> retire(node);
       case POWER_LOSS -> stop(node, Node::losePower);

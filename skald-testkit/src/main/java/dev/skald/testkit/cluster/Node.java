@@ -220,6 +220,12 @@ public final class Node {
     disk.crash();
   }
 
+  /** As {@link #crash}, as if its latest handlers to call {@link MidTurn#reached} still ran. */
+  public void crashInTurns() {
+    crash();
+    disk.leaveLatestWorkRunning();
+  }
+
   /** Kills the process, and drops or tears what was not synced. */
   public void losePower() {
     note("loses power");

@@ -274,11 +274,13 @@ final class SimLoop implements Loop {
       cluster.fail(new IllegalStateException("enterUserCode() was nested"));
     }
     inUserCode = true;
+    MidTurn.on(node);
   }
 
   @Override
   public void exitUserCode() {
     inUserCode = false;
+    MidTurn.on(null);
     if (handlerMicros > 0 && random.nextInt(4) == 0) {
       spend(random.nextInt(handlerMicros));
     }

@@ -10,9 +10,11 @@ import dev.skald.core.port.Loop;
 import dev.skald.core.port.Position;
 import dev.skald.core.port.Storage;
 import dev.skald.core.port.Store;
+import dev.skald.core.usercode.FatalWork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,8 @@ public final class SimStorage {
   private final LogLimits limits;
   private Image disk = new Image(new MemoryDisk());
   private @Nullable SimProcess process;
+  private final long[] latestWork = new long[8];
+  private int worksSeen;
   private @Nullable WriteAheadLog log;
   private long closedSegments;
   private int slowdown = 1;
@@ -177,6 +181,21 @@ public final class SimStorage {
       disk.runningWork = disk.runningWork.clone(); // A handler may still be on its way out.
       process = null;
     }
+  }
+
+  /** Remembers what is noted as running now, for {@link #leaveLatestWorkRunning}. */
+  public void rememberRunningWork() {
+    for (int slot = 0; slot < FatalWork.SLOTS; slot++) {
+      if (disk.runningWork[slot] != 0) {
+        latestWork[worksSeen++ % latestWork.length] = disk.runningWork[slot];
+      }
+    }
+  }
+
+  /** Has the next process find that the last one ended in the work that it ran last. */
+  public void leaveLatestWorkRunning() {
+    System.arraycopy(latestWork, 0, disk.runningWork, 0, latestWork.length);
+    Arrays.fill(latestWork, 0);
   }
 
   /** Ends the process, if any, and drops, tears or reorders what was not synced. */
