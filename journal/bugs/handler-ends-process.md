@@ -19,7 +19,7 @@ each leader on the node makes the work wait, for 30 s, 10 minutes and then an ho
 On real nodes, a schedule with a native crash caused five deaths in 18 s and one more a minute later, which no request noticed. One that filled the heap from a parallel stream
 caused eleven in 55 s, and none in the next 35. Not all of those counted, perhaps because its own thread had already left the handler.
 
-**Still open.** Each node dies twice before it knows, so a cluster of three has about six deaths, and is down for some of that time. Stopping at one
+**What was left,** until nodes [shared their counts](../fatal-work-and-the-next-leader.md). Each node dies twice before it knows, so a cluster of three has about six deaths, and is down for some of that time. Stopping at one
 would need a commit before every turn: the next leader must otherwise run the work, since it may be sound. After that, one node dies at each try until an operator acts. An action's
 blocking code and continuations are not recognised. Hundreds of them are in flight at any kill, and a wait would use up their attempts.
 
