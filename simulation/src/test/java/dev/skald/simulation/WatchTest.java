@@ -94,6 +94,26 @@ class WatchTest {
   }
 
   @Test
+  void aWatcherWhoSawATurnThatWasLostIsToldThatItMissedItsReplacement() {
+    Stage.play(
+        1,
+        stage -> {
+          append(stage, 1);
+          List<String> seen = new ArrayList<>();
+          HistoriesTest.lose(
+              stage,
+              () -> {
+                append(stage, 9);
+                seen.add(versionNow(stage));
+              });
+          append(stage, 2);
+          append(stage, 3);
+
+          assertShows(stage.client.ask(watch(seen.getFirst(), 30_000)), "[1,2,3]", true);
+        });
+  }
+
+  @Test
   void aWatchEndsOnceItsClientHasGone() {
     Stage.play(
         1,

@@ -169,8 +169,9 @@ public final class Watchers {
 
   /** A saga's status also changes with no entry, as when it stalls. Only a held watch sees that. */
   private WatchedValue sightOf(View view, boolean unseenChanges) {
-    return new WatchedValue(
-        view.answer(), context.restores.history(), view.began(), view.turns(), unseenChanges);
+    // After a restore, or once a node is given up, the same turn's number may come again.
+    long history = context.restores.history() + context.lastLed.era();
+    return new WatchedValue(view.answer(), history, view.began(), view.turns(), unseenChanges);
   }
 
   /** Finds the watches whose time is up. */
