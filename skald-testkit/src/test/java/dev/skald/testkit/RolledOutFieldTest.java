@@ -92,12 +92,16 @@ class RolledOutFieldTest {
   private static final App NEW = app(new NewShelf(List.of()), new NewShelf.Take());
 
   private static App app(Record shelf, Step<?> take) {
-    Saga<String, ?> buy =
+    return app(
+        shelf,
         Saga.of(
             "buy",
             String.class,
             plan ->
-                plan.deadline(DEADLINE).step("take", (key, done) -> take.to(key)).within(LIMIT));
+                plan.deadline(DEADLINE).step("take", (key, done) -> take.to(key)).within(LIMIT)));
+  }
+
+  private static App app(Record shelf, Saga<String, ?> buy) {
     Saga<String, ?> line = parent("line", buy);
     return App.named("shop")
         .object("shelf", shelf)
@@ -170,6 +174,29 @@ class RolledOutFieldTest {
     App busy = app(new BusyShelf(List.of()), new BusyShelf.Reserve());
     cluster.time().runUntil(cluster::healthy, 60_000);
     for (int node = 0; node < 3; node++) {
+      restart(node, busy);
+    }
+
+    assertAllCompleted();
+  }
+
+  @Test
+  void orWhenOnlyOneBuildHasTheStepsTimeLimit() {
+    App unlimited =
+        app(
+            new OldShelf(List.of()),
+            Saga.of(
+                "buy",
+                String.class,
+                plan ->
+                    plan.deadline(DEADLINE)
+                        .step("take", (key, done) -> new OldShelf.Take().to(key))));
+    App busy = app(new BusyShelf(List.of()), new BusyShelf.Reserve());
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    for (int node = 0; node < 3; node++) {
+      restart(node, unlimited);
+    }
+    for (int node : List.of(0, 0, 1, 2)) {
       restart(node, busy);
     }
 

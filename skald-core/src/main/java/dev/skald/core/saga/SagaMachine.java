@@ -201,7 +201,9 @@ final class SagaMachine {
     SagaModel model = planner.planOf(saga);
     if (branch.attempt != null && model != null) {
       long limit = model.step(branch.step).options().limit().toMillis();
-      branch.attempt = branch.attempt.postponedTo(nextAttempt + limit);
+      // How long the old limit was is not stored, so one that the build has removed is lifted.
+      branch.attempt =
+          limit == 0 ? branch.attempt.unlimited() : branch.attempt.postponedTo(nextAttempt + limit);
     }
     restartDeadlines(saga, nextAttempt);
   }

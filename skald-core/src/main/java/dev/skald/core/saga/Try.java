@@ -60,6 +60,10 @@ record Try(int number, boolean last, long limitAt, String refusal, int next) {
     return new Try(number, last, limitAt, refusal, round);
   }
 
+  Try unlimited() {
+    return new Try(number, last, 0, refusal, next);
+  }
+
   Try postponedTo(long time) {
     return new Try(number, last, limitAt == 0 ? 0 : Math.max(limitAt, time), refusal, next);
   }
