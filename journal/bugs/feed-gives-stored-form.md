@@ -14,4 +14,8 @@
 
 **Siblings** (one run). A sealed interface with no tag gains `"@type"`. A map whose keys are records is an object before the rollback, and an array of pairs after it.
 
-**Open.**
+**Fix.** A field counts as shown only if clients get its stored form. So it has no `@JsonFormat` and no map that is stored as pairs, and it is tagged just where storage tags it, and in the same way. Any other is [left out](feed-misjudges-lacked-fields.md), as in 0.6.0.
+
+**Left.** A time is given in its stored ISO 8601 spelling, which has no seconds or fraction if they are zero. It is the same time.
+
+**Tests.** `StateReaderTest.aFieldThatWasShownInAnotherFormIsLeftOut` and `aPlainValueIsStoredAsItIsShown`.

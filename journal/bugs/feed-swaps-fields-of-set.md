@@ -14,4 +14,10 @@
 
 **Siblings** (read). `new HashSet<>(items)`, since the `Unknown` changes each hash. A constructor that sorts a list by a field which the older build lacks. Any roll, while an old node leads a shard that a new one has led.
 
-**Open.**
+**Fix.** The feed no longer looks at the bytes that it read. It stores the very value that it has shown, in which each record carries its own `Unknown`, and pairs those two. A map's values are paired by key. A list gets no added fields if an accessor or a serializer stands between it and the client, since that could reorder it.
+
+**Rejected.** Pairing items by the fields that both builds have would confuse two that differ only in an added one.
+
+**Cost.** One more encoding of each state that the feed gives, only on a shard whose build lacks a shown field. It was not timed.
+
+**Test.** `StateReaderTest.anItemKeepsItsOwnFieldsThoughTheOldBuildMovesIt`.

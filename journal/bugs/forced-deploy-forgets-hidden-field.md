@@ -14,4 +14,8 @@
 
 **Siblings** (read). A field that a rollback or 0.6.0 removed earlier is forgotten alike, so any such forced deploy silences its alert. A later build that adds a field should then pass the check, though it can't read the states that still have the removed one.
 
-**Open.**
+**Fix.** Such a state is now recorded as the forced build really writes it: in its own shape, with the fields of each earlier shape that it lacks. The metric and later checks then see those fields, and the operator is still not asked about the constant again. A shape is JSON that 0.6.0 reads too.
+
+**Left.** A cluster that 0.6.0 has forced in this way has no record of the field.
+
+**Test.** `LackedFieldsTest.aDeployThatIsForcedForAnotherReasonForgetsNoField`.

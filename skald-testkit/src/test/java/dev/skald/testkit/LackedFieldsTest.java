@@ -13,6 +13,8 @@ import dev.skald.api.Refusal;
 import dev.skald.api.Turn;
 import dev.skald.api.Unknown;
 import dev.skald.core.port.Settings;
+import dev.skald.model.catalog.Catalog;
+import dev.skald.model.deploy.Schema;
 import dev.skald.model.wire.Format;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -217,6 +219,40 @@ class LackedFieldsTest {
     assertThat(cluster.node(1).host().clusterMap().agreement().erasedBefore(Long.MAX_VALUE))
         .isLessThan(erasedAt);
     assertThat(hiddenSinceUnder(shop(new NameAndRest("", Unknown.NONE)), cluster)).isZero();
+  }
+
+  enum Tier {
+    PLAIN,
+    TRIAL
+  }
+
+  enum OneTier {
+    PLAIN
+  }
+
+  record Tiered(Tier tier, String phone) {}
+
+  record Narrowed(OneTier tier) {}
+
+  record NarrowedAndRest(OneTier tier, Unknown rest) {}
+
+  @Test
+  void aDeployThatIsForcedForAnotherReasonForgetsNoField() {
+    Schema written = Schema.empty().union(schemaOf(new Tiered(Tier.PLAIN, "")));
+    Schema closed = schemaOf(new Narrowed(OneTier.PLAIN));
+    Schema open = schemaOf(new NarrowedAndRest(OneTier.PLAIN, Unknown.NONE));
+
+    Schema forced = written.overruledBy(closed);
+    assertThat(forced.fieldsKeptUnseenBy(closed))
+        .containsExactly("/phone in the state of customer");
+    assertThat(forced.unreadableBy(closed)).isEmpty();
+    assertThat(forced.unreadableBy(open)).isEmpty();
+    assertThat(forced.fieldsKeptUnseenBy(open)).isEmpty();
+    assertThat(written.overruledBy(open).fieldsHiddenBy(open, closed)).hasSize(1);
+  }
+
+  private static Schema schemaOf(Record initial) {
+    return new Catalog(shop(initial)).manifest().schema();
   }
 
   private static long hiddenSinceUnder(App build, Cluster cluster) {

@@ -84,8 +84,10 @@ public final class StateReaders {
 
   /** A state as clients see it, with the fields that only another build has and shows. */
   public byte[] showWhole(ObjectModel model, int version, byte[] stored, UnknownFields read) {
-    byte[] shown = model.show(read(model, version, stored, read));
+    Object state = read(model, version, stored, read);
     StateReader reader = readers.get(model.name());
-    return reader == null ? shown : reader.addLacked(shown, stored);
+    return reader == null || version != model.version()
+        ? model.show(state)
+        : reader.showWhole(state, read);
   }
 }

@@ -86,16 +86,19 @@ public final class StateReader {
   }
 
   /**
-   * Adds to a state as this build has {@code shown} it the {@code stored} fields that it lacks, if
-   * another build showed them. An {@code Unknown} that was added to remove a field keeps it out.
+   * Shows a state that has been {@code read}, with the fields that this build lacks, if another
+   * build showed them. An {@code Unknown} that was added to remove a field keeps it out.
    */
-  public byte[] addLacked(byte[] shown, byte[] stored) {
-    if (lacked.isEmpty() || Stored.version(stored, 0) != model.version()) {
+  public byte[] showWhole(Object state, UnknownFields read) {
+    byte[] shown = model.show(state);
+    if (lacked.isEmpty() || read.anyLost()) {
       return shown;
     }
+    // Not the bytes that were read, whose items a constructor may have sorted, copied or dropped.
+    byte[] stored = model.write(state, read, 0);
     String json = new String(stored, Stored.HEADER, stored.length - Stored.HEADER, UTF_8);
-    StoredType state = model.codec().stored().model();
-    return add(state, json, new String(shown, UTF_8), String.valueOf(model.version()))
+    StoredType type = model.codec().stored().model();
+    return add(type, json, new String(shown, UTF_8), String.valueOf(model.version()))
         .getBytes(UTF_8);
   }
 
@@ -111,28 +114,37 @@ public final class StateReader {
         StoredType member = choice.members().get(tag);
         yield member == null ? shown : add(member, stored, shown, path + "/" + tag);
       }
-      case Sequence items when shown.startsWith("[") ->
-          Member.array(
-              addToItems(items.item(), Member.ofArray(stored), Member.ofArray(shown), path));
+      case Sequence items when model.shownFields().getOrDefault(path + ShownFields.ITEM, false) ->
+          addToItems(items.item(), stored, shown, path + ShownFields.ITEM);
       case Mapping map when shown.startsWith("{") ->
-          Member.object(
-              addToItems(map.value(), Member.ofObject(stored), Member.ofObject(shown), path));
+          addToValues(map.value(), stored, shown, path + ShownFields.ITEM);
       default -> shown;
     };
   }
 
-  /** A container is shown in its stored order. */
-  private List<Member> addToItems(
-      StoredType item, List<Member> stored, List<Member> shown, String path) {
-    List<Member> items = new ArrayList<>(shown);
-    for (int i = 0; stored.size() == shown.size() && i < items.size(); i++) {
-      Member each = shown.get(i);
-      if (each.name().equals(stored.get(i).name())) {
-        items.set(
-            i, each.with(add(item, stored.get(i).value(), each.value(), path + ShownFields.ITEM)));
-      }
+  /** They are shown in their stored order. */
+  private String addToItems(StoredType type, String stored, String shown, String path) {
+    List<Member> whole = Member.ofArray(stored);
+    List<Member> items = new ArrayList<>(Member.ofArray(shown));
+    if (items.isEmpty() || items.size() != whole.size()) {
+      return shown;
     }
-    return items;
+    for (int i = 0; i < items.size(); i++) {
+      items.set(i, items.get(i).with(add(type, whole.get(i).value(), items.get(i).value(), path)));
+    }
+    return Member.array(items);
+  }
+
+  private String addToValues(StoredType type, String stored, String shown, String path) {
+    Map<String, String> whole = new HashMap<>();
+    Member.ofObject(stored).forEach(entry -> whole.put(entry.name(), entry.value()));
+    return Member.object(
+        Member.ofObject(shown).stream()
+            .map(
+                entry ->
+                    entry.with(
+                        add(type, whole.getOrDefault(entry.name(), "{}"), entry.value(), path)))
+            .toList());
   }
 
   private String addToRecord(Struct record, String stored, String shown, String path) {

@@ -7,9 +7,11 @@ import dev.skald.model.json.Codec;
 import dev.skald.model.json.Json;
 import dev.skald.model.value.FirstValues;
 import dev.skald.model.value.ValueCodec;
+import dev.skald.model.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -277,13 +279,22 @@ public record Schema(
     return all;
   }
 
-  /** This schema, without just those values for which {@code build} had to be forced. */
+  /**
+   * This schema, without just those values for which {@code build} had to be forced. A state's own
+   * fields that it lacks are remembered, since every turn keeps them.
+   */
   public Schema overruledBy(Schema build) {
     Schema rest = union(empty());
     build.values.forEach(
         (what, next) -> {
           if (lacksMigrations(what, next) || !obstacles(what, next, build, false).isEmpty()) {
             rest.values.remove(what);
+            if (next.use == Use.STATE && next.versions.size() == written(what).size()) {
+              Shape own = requireNonNull(build.shapes.get(next.versions.getLast().first()));
+              for (String id : written(what).getLast()) {
+                rest.addKeeping(what, next, own, requireNonNull(shapes.get(id)));
+              }
+            }
           }
         });
     migrated.forEach(
@@ -293,6 +304,19 @@ public record Schema(
           }
         });
     return rest.union(build);
+  }
+
+  /** Notes that a state is written in its {@code own} shape, with the rest of an earlier one. */
+  private void addKeeping(String what, Value state, Shape own, Shape earlier) {
+    SortedMap<String, String> fields = new TreeMap<>(earlier.parts());
+    fields.putAll(own.parts());
+    if (fields.size() > own.parts().size()) {
+      Shape kept = new Shape(own.kind(), own.type(), fields, own.names());
+      byte[] json = Json.write(kept);
+      String id = HexFormat.of().toHexDigits(Bytes.hash(json, 0, json.length));
+      shapes.put(id, kept);
+      addWritten(what, state.use, state.versions.size() - 1, Set.of(id));
+    }
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.skald.model.json;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.model.value.StoredType;
 import dev.skald.model.value.StoredType.Choice;
@@ -38,7 +38,10 @@ public final class ShownFields {
 
   private ShownFields() {}
 
-  /** Whether each is such a field, by its path. A recursive type is entered once. */
+  /**
+   * Whether each is such a field, by its path, and whether each list's items are shown in their
+   * stored order. A recursive type is entered once.
+   */
   public static Map<String, Boolean> of(StoredType type, String path) {
     ShownFields fields = new ShownFields();
     fields.add(type, path, true);
@@ -54,17 +57,20 @@ public final class ShownFields {
       case Struct record -> {
         paths.put(path + RECORD, true);
         for (Field field : record.fields()) {
-          boolean left = bare && leavesBare(record.type(), field, ShownFields::isPlain);
+          boolean left = bare && leavesBare(record.type(), field, Annotations::isPlain);
           paths.put(path + "/" + field.name(), left && showsAsStored(field.type()));
           add(field.type(), path + "/" + field.name(), left);
         }
       }
       case Choice choice -> {
-        boolean left = bare && isBare(choice, ShownFields::isPlain);
+        boolean left = bare && isBare(choice, Annotations::isPlain);
         choice.members().forEach((tag, each) -> add(each, path + "/" + tag, left));
       }
       case Maybe maybe -> add(maybe.content(), path, bare);
-      case Sequence items -> add(items.item(), path + ITEM, bare);
+      case Sequence items -> {
+        paths.put(path + ITEM, bare);
+        add(items.item(), path + ITEM, bare);
+      }
       case Mapping map -> add(map.value(), path + ITEM, bare);
       default -> {}
     }
@@ -76,14 +82,8 @@ public final class ShownFields {
     boolean allows(Annotation found, AnnotatedElement element, Class<?> type);
   }
 
-  private static boolean isPlain(Annotation found, AnnotatedElement element, Class<?> type) {
-    return found instanceof JsonFormat format
-        ? format.pattern().isEmpty() // A pattern may show only a part, such as the year.
-        : Annotations.isPlain(found, element, type);
-  }
-
   private static boolean isPlainOrHides(Annotation found, AnnotatedElement element, Class<?> type) {
-    return isPlain(found, element, type)
+    return Annotations.isPlain(found, element, type)
         || (found instanceof JsonProperty property
             && property.access() == JsonProperty.Access.WRITE_ONLY);
   }
@@ -91,12 +91,31 @@ public final class ShownFields {
   /** Paths don't reach the depths of a recursive type, so that may hide nothing. */
   private static boolean showsAsStored(StoredType type) {
     List<StoredType> all = Stream.concat(Stream.of(type), type.descendants().stream()).toList();
-    return all.stream().allMatch(part -> isBare(part, ShownFields::isPlain))
+    if (!isTaggedAsStored(type) || !all.stream().allMatch(ShownFields::tagsPartsAsStored)) {
+      return false;
+    }
+    return all.stream().allMatch(part -> isBare(part, Annotations::isPlain))
         || all.stream()
             .allMatch(
                 part ->
                     isBare(part, ShownFields::isPlainOrHides)
                         && !part.descendants().contains(part));
+  }
+
+  private static boolean tagsPartsAsStored(StoredType type) {
+    return type.parts().stream()
+        .allMatch(part -> type instanceof Choice ? part instanceof Struct : isTaggedAsStored(part));
+  }
+
+  /** Storage tags a value only where a choice is declared, and then as SIMPLE_NAME does. */
+  private static boolean isTaggedAsStored(StoredType type) {
+    JsonTypeInfo tag = Annotations.ofClass(type.type(), JsonTypeInfo.class);
+    return tag == null
+        ? !(type instanceof Choice)
+        : type instanceof Choice
+            && tag.use() == JsonTypeInfo.Id.SIMPLE_NAME
+            && tag.include() == JsonTypeInfo.As.PROPERTY
+            && tag.property().isEmpty();
   }
 
   private static boolean isBare(StoredType type, Rule rule) {

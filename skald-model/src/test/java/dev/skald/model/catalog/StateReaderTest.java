@@ -11,10 +11,22 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.skald.api.App;
 import dev.skald.api.Unknown;
 import dev.skald.model.value.UnknownFields;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.Comparator;
+import java.util.Date;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** What a build that has been rolled back shows of the fields that it lacks. */
@@ -31,17 +43,21 @@ class StateReaderTest {
 
   /** The {@code state}, once the builds of those states have led after its own, and then Bare's. */
   private static String shownAfterRollback(Record state, Record... between) {
-    ObjectModel bare = modelOf(new Bare(0));
+    return shownUnder(new Bare(0), state, between);
+  }
+
+  private static String shownUnder(Record oldInitial, Record state, Record... between) {
+    ObjectModel old = modelOf(oldInitial);
     ObjectModel own = modelOf(state);
-    StateHistory history = new StateReader(bare, "bare", StateHistory.NONE).history();
+    StateHistory history = new StateReader(old, "old", StateHistory.NONE).history();
     history = new StateReader(own, "own", history).history();
     for (Record each : between) {
       history = new StateReader(modelOf(each), "between", history).history();
     }
     byte[] stored = own.write(state, new UnknownFields(), 0);
-    StateReader reader = new StateReader(bare, "bare", history);
-    byte[] shown = bare.show(reader.read(0, stored, new UnknownFields()));
-    return new String(reader.addLacked(shown, stored), UTF_8);
+    StateReader reader = new StateReader(old, "old", history);
+    UnknownFields read = new UnknownFields();
+    return new String(reader.showWhole(reader.read(0, stored, read), read), UTF_8);
   }
 
   record Card(String brand, @JsonProperty(access = WRITE_ONLY) String number) {}
@@ -163,5 +179,105 @@ class StateReaderTest {
 
     assertThat(shownAfterRollback(state, new HasOpenCard(0, new OpenCard("", Unknown.NONE))))
         .isEqualTo(shownByItsOwnBuild(state));
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+  sealed interface Plan {
+    record Gold(int seats) implements Plan {}
+  }
+
+  sealed interface Untagged {
+    record One(int seats) implements Untagged {}
+  }
+
+  record Forms(
+      long cents,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER) Instant joined,
+      List<Plan> plans,
+      Untagged untagged,
+      Means.Cash member) {}
+
+  @Test
+  void aFieldThatWasShownInAnotherFormIsLeftOut() {
+    Forms state =
+        new Forms(
+            1, Instant.EPOCH, List.of(new Plan.Gold(2)), new Untagged.One(2), new Means.Cash());
+
+    assertThat(shownAfterRollback(state)).isEqualTo("{\"cents\":1}");
+  }
+
+  enum Tier {
+    @JsonProperty("first")
+    GOLD
+  }
+
+  record Scalars(
+      long cents,
+      Tier tier,
+      Map<Tier, LocalDate> days,
+      Instant at,
+      ZonedDateTime zoned,
+      Duration lasting,
+      BigDecimal exact,
+      double rate,
+      byte[] bytes,
+      UUID id,
+      Locale locale,
+      Date date,
+      YearMonth month) {}
+
+  @Test
+  void aPlainValueIsStoredAsItIsShown() {
+    Instant at = Instant.parse("2030-01-31T09:00:01.125Z");
+    Scalars state =
+        new Scalars(
+            Long.MAX_VALUE,
+            Tier.GOLD,
+            Map.of(Tier.GOLD, LocalDate.EPOCH),
+            at,
+            at.atZone(ZoneId.of("Europe/Lisbon")),
+            Duration.ofMillis(1500),
+            new BigDecimal("1.50"),
+            Double.NaN,
+            new byte[] {-1, 2},
+            new UUID(1, 2),
+            Locale.UK,
+            Date.from(at),
+            YearMonth.of(2030, 1));
+
+    assertThat(shownAfterRollback(state)).isEqualTo(shownByItsOwnBuild(state));
+  }
+
+  record Item(String sku, Unknown rest) {}
+
+  record Priced(String sku, long price, Unknown rest) {}
+
+  record PricedCart(List<Priced> sorted, Map<String, Priced> saved, List<Priced> turned) {}
+
+  record Cart(List<Item> sorted, Map<String, Item> saved, List<Item> turned) {
+    Cart {
+      sorted = sorted.stream().sorted(Comparator.comparing(Item::sku)).toList();
+      saved = new TreeMap<>(saved);
+    }
+
+    @Override
+    public List<Item> turned() {
+      return turned.reversed();
+    }
+  }
+
+  @Test
+  void anItemKeepsItsOwnFieldsThoughTheOldBuildMovesIt() {
+    List<Priced> items =
+        List.of(new Priced("b", 2, Unknown.NONE), new Priced("a", 1, Unknown.NONE));
+    Map<String, Priced> saved = new LinkedHashMap<>();
+    items.forEach(item -> saved.put(item.sku, item));
+    Cart empty = new Cart(List.of(), Map.of(), List.of());
+
+    assertThat(shownUnder(empty, new PricedCart(items, saved, items)).replace('"', '\''))
+        .isEqualTo(
+            "{'sorted':[{'sku':'a','price':1},{'sku':'b','price':2}],"
+                + "'saved':{'a':{'sku':'a','price':1},'b':{'sku':'b','price':2}},"
+                + "'turned':[{'sku':'a'},{'sku':'b'}]}");
   }
 }
