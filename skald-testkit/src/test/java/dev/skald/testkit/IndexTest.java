@@ -272,6 +272,30 @@ class IndexTest {
     assertThat(sim.find(ofA, "completed")).containsExactly("old");
   }
 
+  record RenamedPayment(String order) {}
+
+  @Test
+  void thoughThatClassWasRenamedAfterTheyHadEnded() {
+    Saga<Payment, ?> first = waiting(1, Payment.class, Duration.ofSeconds(1));
+    Saga<RenamedPayment, ?> renamed = waiting(1, RenamedPayment.class, Duration.ofSeconds(1));
+    Saga<RenamedPayment, ?> second = waiting(2, RenamedPayment.class, Duration.ofSeconds(1));
+    Index<Void> byOrder = Index.of(second, "byOrder").by("input.order");
+    Index<Void> ofA = Index.of(second, "ofA").where("input.order", "a").by("status");
+    Sim.explore(
+        5,
+        () -> PLAIN.saga(first).index(byOrder),
+        sim -> {
+          sim.start(first, "old", new Payment("a")).await();
+          sim.upgrade(PLAIN.saga(renamed).index(byOrder));
+          sim.settle();
+
+          sim.upgrade(PLAIN.saga(second).index(byOrder).index(ofA));
+          sim.settle();
+
+          assertThat(sim.find(ofA, "completed")).containsExactly("old");
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"the index goes", "the saga expires"})
   void anUpgradeIsRefusedWhileItWouldLeaveAnIndexUnableToReadAnEndedSaga(String until) {

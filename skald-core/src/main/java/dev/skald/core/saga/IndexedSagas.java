@@ -40,6 +40,7 @@ final class IndexedSagas implements Owners {
   private final SagaRepeats repeats;
   private final Postings postings;
   private final SagaViews views;
+  private final InputClasses inputClasses;
 
   IndexedSagas(
       TurnContext context,
@@ -54,6 +55,11 @@ final class IndexedSagas implements Owners {
     this.repeats = repeats;
     this.postings = postings;
     this.views = views;
+    inputClasses = new InputClasses(context);
+  }
+
+  void tick() {
+    inputClasses.save();
   }
 
   /** Hears of a saga that may have changed, or that has ended but still has its input. */
@@ -173,7 +179,7 @@ final class IndexedSagas implements Owners {
     return own != null || kept == null
         ? own
         : context.catalog.plansOf(saga.address.type()).stream()
-            .filter(kept::isTakenBy)
+            .filter(plan -> kept.isTakenBy(plan) || inputClasses.isTakenBy(saga.version, plan))
             .findFirst()
             .orElse(null);
   }

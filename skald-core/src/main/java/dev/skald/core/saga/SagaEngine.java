@@ -673,6 +673,7 @@ public final class SagaEngine {
   public void tick() {
     store.tick();
     admission.tick();
+    indexed.tick();
     waiters.tick(store);
   }
 
