@@ -15,8 +15,10 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** A stored state keeps the value that it first got for an added field, whatever restarts bring. */
@@ -104,6 +106,24 @@ class FirstValuesTest {
                     .withMigration(new Bonus(0, 7), old -> new Sum(old.cents + old.bonus))));
 
     assertThat(read("ada", "total")).isEqualTo(105);
+  }
+
+  @Test
+  void aMigrationsOwnValueShouldNotChangeBetweenReadsEither() {
+    add("ada", 5);
+    AtomicLong clock = new AtomicLong();
+    restartWith(
+        App.named("bank")
+            .object(
+                ObjectType.of("wallet", new Sum(0))
+                    .withMigration(new Plain(0), old -> new Sum(clock.incrementAndGet()))));
+    long first = read("ada", "total");
+    long second = read("ada", "total");
+
+    OpenBug.expect(
+        "an unsteady migration gives another value at each read",
+        () -> assertThat(second).isEqualTo(first),
+        () -> assertThat(second).isGreaterThan(first));
   }
 
   @Test
