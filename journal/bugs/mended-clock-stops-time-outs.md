@@ -1,0 +1,33 @@
+# A clock that was fast for seconds stops a shard's time-outs
+
+An independent tester found it, in a run of the history checker with five copies and one fast clock at a time.
+
+**Harm.** For as long as the clock's error was, no saga on that shard meets its deadline or the end of its wait, though every
+clock is right again. That includes sagas that begin later. They hold their stock, and nothing lists them. Its keys and ended
+sagas don't expire either. Restarting every node does not help.
+
+**Promise.** A deadline or a missed signal undoes a saga (`docs/sagas.md`). One wrong clock may make these late, but only
+"until you set the clock" (`docs/promises.md`). Keys and ended sagas go at most a quarter of the retention after they expire
+(`docs/storage.md`).
+
+**Trigger.** A node starts with a fast clock, or its clock leaps just after its start. No replica stays down. It is a race
+in the changes of leader that follow.
+
+**Seen.** With five copies and a clock 40 days fast, 3 of 20 shards were struck, and 39 of 1,077 sagas with a retention of
+25 s had not expired 120 s after the load. With three nodes, plain restarts showed it in one run of three (18 restarts in
+all), and restarts beside a node that was short of CPU in two runs of two. In `mended-clock-stops-time-outs`, 3 of 200 new
+sales outlasted their wait after the sixth restart, and so did 3 more after all nodes had restarted.
+
+**Cause.** Confirmed by reading the stores: each such shard has a row in `Gaps` that runs from the true time to the fast
+clock's, such as from 96 s to 3,456,096 s. `Gaps.latestStart` moves every date within it to its end, and `Gaps.keepsFrom`
+holds expiry at its start. It is also the last that `Gaps.with` would forget.
+
+The rest is read. A leader that is elected in doubt first reads an uncertain `now`, the fast clock's, and then the true
+time, within one open batch. `GapKeeper.clocksRead` keeps the least and the greatest, so that batch's dates span the whole
+error. If it is the leader's last, any verdict over 10 ms after `last` makes a gap of all of it, and the fast node's own
+clock gives such a verdict. `BatchDates.begunUpTo` bounds only how far the gap's end is past `last`.
+
+**Siblings.** `hiddenBySlowLink` gives such a batch a later `begunBy` with no verdict. A leader whose own clock leaps
+while a batch is open makes the same span.
+
+**Open.**
