@@ -132,20 +132,24 @@ class Worker:
         self.__enter__()
 
     def post(self, key, body, secret=OLD, age=0, headers=None, path="", **options):
-        """Gives the status, the outcome and the answer."""
+        """Gives the status, the outcome and the answer, which must be signed if it settles the call."""
         body = body if isinstance(body, bytes) else json.dumps(body).encode()
         seconds = str(int(time.time() - age))
-        digest = hmac.digest(
-            base64.b64decode(secret.removeprefix("whsec_")), f"{key}.{seconds}.".encode() + body, "sha256"
-        )
+
+        def signature(content):
+            digest = hmac.digest(base64.b64decode(secret.removeprefix("whsec_")), content, "sha256")
+            return "v1," + base64.b64encode(digest).decode()
+
         signed = {
             "content-type": "application/json",
             "webhook-id": key,
             "webhook-timestamp": seconds,
-            "webhook-signature": "v1," + base64.b64encode(digest).decode(),
-        }
+            "webhook-signature": signature(f"{key}.{seconds}.".encode() + body),
+        } | (headers or {})
         sent = options.pop("sent", body)
-        answer = _http.request("POST", self.url + path, body=sent, headers=signed | (headers or {}), **options)
+        answer = _http.request("POST", self.url + path, body=sent, headers=signed, **options)
+        right = signature(f"{signed['webhook-signature']}.{answer.status}.".encode() + answer.data)
+        assert answer.headers.get("skald-signature") == (right if answer.status in (200, 422) else None)
         return answer.status, answer.headers["skald-outcome"], answer.json()
 
     def run(self, key, amount=5, step="take", padding="", **options):

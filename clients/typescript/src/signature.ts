@@ -1,4 +1,4 @@
-// Checks a request's signature, as the Standard Webhooks specification describes it.
+// Checks a request's signature, as the Standard Webhooks specification describes it, and signs its answer.
 
 import { createHmac, timingSafeEqual } from "node:crypto";
 
@@ -6,6 +6,12 @@ const TOLERANCE_SECONDS = 300;
 const SECRET = /^(?:whsec_)?([A-Za-z0-9+/]{32,}={0,2})$/;
 
 export type Header = (name: string) => string;
+
+/** Signs the answer to one request. */
+export type Signer = (status: number, answer: string) => string;
+
+const signature = (key: Buffer, prefix: string, body: Uint8Array | string) =>
+  `v1,${createHmac("sha256", key).update(prefix).update(body).digest("base64")}`;
 
 export class Signatures {
   readonly #keys: Buffer[];
@@ -17,19 +23,20 @@ export class Signatures {
     }
   }
 
-  /** Why the request is not believed, or undefined. */
-  objection(header: Header, body: Uint8Array): string | undefined {
+  /** Why the request is not believed, or else what signs its answer with the same secret. */
+  check(header: Header, body: Uint8Array): string | Signer {
     const [id, seconds] = [header("webhook-id"), header("webhook-timestamp")];
     const given = header("webhook-signature")
       .split(" ")
       .map((each) => Buffer.from(each));
-    const signed = this.#keys.some((key) => {
-      const hmac = createHmac("sha256", key).update(`${id}.${seconds}.`).update(body);
-      const right = Buffer.from(`v1,${hmac.digest("base64")}`);
+    const key = this.#keys.find((key) => {
+      const right = Buffer.from(signature(key, `${id}.${seconds}.`, body));
       return given.some((each) => each.length === right.length && timingSafeEqual(each, right));
     });
-    if (!signed || !id || !/^\d{1,12}$/.test(seconds)) return "none of its secrets made the signature";
-    if (Math.abs(Number(seconds) - Date.now() / 1000) <= TOLERANCE_SECONDS) return undefined;
-    return "the signature is dated over five minutes from its clock";
+    if (!key || !id || !/^\d{1,12}$/.test(seconds)) return "none of its secrets made the signature";
+    if (Math.abs(Number(seconds) - Date.now() / 1000) > TOLERANCE_SECONDS) {
+      return "the signature is dated over five minutes from its clock";
+    }
+    return (status, answer) => signature(key, `${header("webhook-signature")}.${status}.`, answer);
   }
 }

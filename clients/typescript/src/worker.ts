@@ -20,6 +20,8 @@ export interface WorkerOptions<Db> {
   onError?: (failure: unknown, key: string) => void;
 }
 
+type Reply = Answer & { signature?: string };
+
 type Chunks = AsyncIterable<Uint8Array> | Iterable<Uint8Array>;
 
 export class Worker<Db> {
@@ -41,29 +43,30 @@ export class Worker<Db> {
   /** A handler for `node:http` and Express. Put it before any middleware that reads the body. */
   readonly listener = (request: IncomingMessage, response: ServerResponse): void => {
     const header = (name: string) => String(request.headers[name] ?? "");
-    const answering = request.readableEnded
+    const answering: Promise<Reply> = request.readableEnded
       ? Promise.resolve(saying(500, "a middleware has read the body, so put the worker before it"))
       : this.#answer(header, request.iterator({ destroyOnReturn: false }));
-    void answering.then(({ status, answer }) => {
+    void answering.then((reply) => {
       request.resume();
-      if (!response.headersSent) response.writeHead(status, headers(status)).end(answer);
+      if (!response.headersSent) response.writeHead(reply.status, headers(reply)).end(reply.answer);
     });
   };
 
   /** A handler for servers that take a `Request`, such as Hono and Next.js. */
   readonly fetch = async (request: Request): Promise<Response> => {
-    const { status, answer } = await this.#answer((name) => request.headers.get(name) ?? "", request.body ?? []);
-    return new Response(answer, { status, headers: headers(status) });
+    const reply = await this.#answer((name) => request.headers.get(name) ?? "", request.body ?? []);
+    return new Response(reply.answer, { status: reply.status, headers: headers(reply) });
   };
 
-  async #answer(header: Header, chunks: Chunks): Promise<Answer> {
+  async #answer(header: Header, chunks: Chunks): Promise<Reply> {
     const body = await whole(chunks).catch(() => saying(400, "the body was cut short"));
     if ("status" in body) return body;
-    const objection = this.#signatures.objection(header, body);
-    if (objection) return saying(401, objection);
+    const sign = this.#signatures.check(header, body);
+    if (typeof sign === "string") return saying(401, sign);
     const key = header("webhook-id");
     try {
-      return await this.#steps.answer(key, body.toString());
+      const { status, answer } = await this.#steps.answer(key, body.toString());
+      return { status, answer, signature: sign(status, answer) };
     } catch (failure) {
       this.#onError(failure, key);
       // Any other message could hold the team's data.
@@ -83,7 +86,8 @@ async function whole(chunks: Chunks): Promise<Buffer | Answer> {
   return Buffer.concat(parts);
 }
 
-const headers = (status: number) => ({
+const headers = ({ status, signature }: Reply) => ({
   "content-type": "application/json",
   "skald-outcome": status === 200 ? "applied" : status === 422 ? "refused" : "failed",
+  ...(signature && { "skald-signature": signature }),
 });

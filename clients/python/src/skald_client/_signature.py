@@ -1,4 +1,4 @@
-"""Checks a request's signature, as the Standard Webhooks specification describes it."""
+"""Checks a request's signature, as the Standard Webhooks specification describes it, and signs its answer."""
 
 import base64
 import hmac
@@ -10,6 +10,11 @@ _TOLERANCE_SECONDS = 300
 _SECRET = re.compile(r"(?:whsec_)?([A-Za-z0-9+/]{32,})={0,2}")
 
 Header = Callable[[str], str]
+Signer = Callable[[int, str], str]
+
+
+def _signature(secret: bytes, content: bytes) -> bytes:
+    return b"v1," + base64.b64encode(hmac.digest(secret, content, "sha256"))
 
 
 class Signatures:
@@ -18,15 +23,16 @@ class Signatures:
         if not secrets or len(self._keys) < len(secrets):
             raise ValueError("Each secret must be at least 24 bytes in Base64. Make one with: openssl rand -base64 32")
 
-    def objection(self, header: Header, body: bytes) -> str | None:
-        """Why the request is not believed."""
+    def check(self, header: Header, body: bytes) -> str | Signer:
+        """Why the request is not believed, or else what signs its answer with the same secret."""
         key, seconds = header("webhook-id"), header("webhook-timestamp")
         content = f"{key}.{seconds}.".encode() + body
-        right = [b"v1," + base64.b64encode(hmac.digest(secret, content, "sha256")) for secret in self._keys]
-        given = header("webhook-signature").encode().split(b" ")
-        signed = any(hmac.compare_digest(one, other) for one in right for other in given)
-        if not (signed and key and re.fullmatch("[0-9]{1,12}", seconds)):
+        given = header("webhook-signature")
+        right = {secret: _signature(secret, content) for secret in self._keys}
+        items = given.encode().split(b" ")
+        used = [secret for secret in right if any(hmac.compare_digest(right[secret], item) for item in items)]
+        if not (used and key and re.fullmatch("[0-9]{1,12}", seconds)):
             return "none of its secrets made the signature"
         if abs(int(seconds) - time.time()) > _TOLERANCE_SECONDS:
             return "the signature is dated over five minutes from its clock"
-        return None
+        return lambda status, answer: _signature(used[0], f"{given}.{status}.{answer}".encode()).decode()

@@ -43,6 +43,7 @@ class Context(Generic[Db]):
 class Answer(NamedTuple):
     status: int
     json: str
+    signature: str = ""
 
 
 class Step(NamedTuple):
@@ -85,11 +86,13 @@ class Steps(Generic[Db]):
     async def answer(self, header: Header, body: bytes) -> Answer:
         if len(body) > MOST_BODY_BYTES:
             return _saying(413, "the body is over 4 MiB")
-        if objection := self._signatures.objection(header, body):
-            return _saying(401, objection)
+        sign = self._signatures.check(header, body)
+        if isinstance(sign, str):
+            return _saying(401, sign)
         key = header("webhook-id")
         try:
-            return await self._answer_signed(key, body)
+            answer = await self._answer_signed(key, body)
+            return answer._replace(signature=sign(answer.status, answer.json))
         except Exception as failure:  # noqa: BLE001
             _log.exception("The call %s failed", key)
             # Any other message could hold the team's data.
@@ -145,7 +148,7 @@ class Steps(Generic[Db]):
         return await self._record(db, key, request, done)
 
     async def _record(self, db: Db, key: str, request: str, answer: Answer) -> Answer:
-        await self._ledger.add(db, key, Entry(request, *answer))
+        await self._ledger.add(db, key, Entry(request, answer.status, answer.json))
         return answer
 
     def _typed(self, posted: _Posted) -> tuple[Step, object]:

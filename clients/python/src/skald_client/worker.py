@@ -19,7 +19,8 @@ Result = TypeVar("Result")
 def _headers(answer: Answer) -> list[tuple[str, str]]:
     outcome = {200: "applied", 422: "refused"}.get(answer.status, "failed")
     length = str(len(answer.json.encode()))
-    return [("content-type", "application/json"), ("content-length", length), ("skald-outcome", outcome)]
+    signed = [("skald-signature", answer.signature)] if answer.signature else []
+    return [("content-type", "application/json"), ("content-length", length), ("skald-outcome", outcome), *signed]
 
 
 class AsyncWorker(Generic[Db]):

@@ -21,9 +21,15 @@ public interface HttpAction<P, R> extends Action<P, R> {
    */
   R read(Http.Response answer) throws Refusal;
 
-  /** Skald calls the two other methods itself, and refuses to start if this one is overridden. */
+  /** Skald calls this one. Override it if the answer must be checked against its request. */
+  default R read(P service, Http.Request sent, Http.Response answer) throws Refusal {
+    return read(answer);
+  }
+
+  /** Skald calls the other methods itself, and refuses to start if this one is overridden. */
   @Override
   default CompletionStage<R> run(P service, Attempt attempt) {
-    return attempt.http(request(service, attempt), this::read);
+    Http.Request request = request(service, attempt);
+    return attempt.http(request, answer -> read(service, request, answer));
   }
 }

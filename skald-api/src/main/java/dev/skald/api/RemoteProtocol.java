@@ -4,7 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.net.URI;
+import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Skald's side of the protocol in {@code clients/protocols.md}. */
 final class RemoteProtocol {
@@ -12,6 +17,12 @@ final class RemoteProtocol {
 
   /** Tells a worker's answer from a proxy's or a framework's with the same status. */
   private static final String OUTCOME = "skald-outcome";
+
+  private static final String REQUEST_SIGNATURE = "webhook-signature";
+  private static final String ANSWER_SIGNATURE = "skald-signature";
+
+  private static final Pattern LOOPBACK =
+      Pattern.compile("(?i)localhost|127(\\.[0-9]{1,3}){3}|\\[::1]");
 
   private static final int LEAST_SECRET_BYTES = 24;
   private static final int MOST_QUOTED_BYTES = 300;
@@ -81,7 +92,38 @@ final class RemoteProtocol {
             workers.secret(),
             attempt.idempotencyKey() + "." + seconds + ".",
             (byte[]) Objects.requireNonNull(request.body()));
-    return request.header("webhook-timestamp", seconds).header("webhook-signature", signature);
+    return request.header("webhook-timestamp", seconds).header(REQUEST_SIGNATURE, signature);
+  }
+
+  /**
+   * Returns an answer unless it would settle the call, and may be forged. Its signature covers the
+   * request's, so no answer to another call, or to an earlier attempt, can be played back.
+   */
+  static Http.Response authentic(RemoteService workers, Http.Request sent, Http.Response answer) {
+    if (!says("applied", answer) && !says("refused", answer)) {
+      return answer;
+    }
+    Optional<String> given = answer.header(ANSWER_SIGNATURE);
+    if (given.isEmpty()) {
+      if (crossesNetworkInClear(sent.uri())) {
+        throw new RetryLater(
+            "the answer is unsigned, and came over plain HTTP. Upgrade the worker's library, or use HTTPS",
+            Duration.ZERO);
+      }
+      return answer;
+    }
+    String prefix = sent.headers().get(REQUEST_SIGNATURE) + "." + answer.status() + ".";
+    String right = HmacSignatures.signStandard(workers.secret(), prefix, answer.body());
+    if (!MessageDigest.isEqual(right.getBytes(UTF_8), given.get().getBytes(UTF_8))) {
+      throw new RetryLater(
+          "the answer's signature is wrong, so it was forged or changed on its way", Duration.ZERO);
+    }
+    return answer;
+  }
+
+  private static boolean crossesNetworkInClear(URI uri) {
+    return !"https".equalsIgnoreCase(uri.getScheme())
+        && !LOOPBACK.matcher(String.valueOf(uri.getHost())).matches();
   }
 
   @SuppressWarnings({"unchecked", "NullAway"}) // The class is R's, and a Void is null.

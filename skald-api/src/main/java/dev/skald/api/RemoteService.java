@@ -11,7 +11,10 @@ public interface RemoteService {
   /** The one URL to which every step is posted. */
   URI endpoint();
 
-  /** Signs each request. It is at least 24 bytes in Base64, with or without {@code whsec_}. */
+  /**
+   * Signs each request and its answer. It is at least 24 bytes in Base64, with or without {@code
+   * whsec_}.
+   */
   String secret();
 
   /**

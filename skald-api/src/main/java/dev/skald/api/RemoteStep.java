@@ -22,7 +22,14 @@ public interface RemoteStep<R>
   }
 
   @Override
+  default R read(RemoteService workers, Http.Request sent, Http.Response answer) throws Refusal {
+    return read(RemoteProtocol.authentic(workers, sent, answer));
+  }
+
+  @Override
   default CompletionStage<?> undo(RemoteService workers, R result, Attempt attempt) {
-    return attempt.http(RemoteProtocol.undo(this, workers, attempt), RemoteProtocol::applied);
+    Http.Request undo = RemoteProtocol.undo(this, workers, attempt);
+    return attempt.http(
+        undo, answer -> RemoteProtocol.applied(RemoteProtocol.authentic(workers, undo, answer)));
   }
 }

@@ -15,7 +15,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Stands in for the workers of a {@link dev.skald.api.RemoteService}: give it to {@link Sim#serve}.
- * As they do, it runs and undoes each call at most once. It does not check signatures.
+ * As they do, it runs and undoes each call at most once. It has no secret, so it checks no
+ * signature, and the {@link Sim} signs its answers.
  */
 public final class FakeWorker implements FakeService {
   /** A step's {@code run}. Any exception but a refusal leads to another attempt. */
@@ -99,6 +100,9 @@ public final class FakeWorker implements FakeService {
   }
 
   private static FakeResponse answer(int status, String outcome, @Nullable Object body) {
-    return new FakeResponse(status, Map.of("skald-outcome", outcome), Json.writeRequest(body));
+    return new FakeResponse(
+        status,
+        Map.of("skald-outcome", outcome, WorkerSignatures.WANTED, ""),
+        Json.writeRequest(body));
   }
 }

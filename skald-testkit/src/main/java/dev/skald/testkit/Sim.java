@@ -10,6 +10,7 @@ import dev.skald.api.Index;
 import dev.skald.api.Message;
 import dev.skald.api.Query;
 import dev.skald.api.Refusal;
+import dev.skald.api.RemoteService;
 import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.core.index.Lookup;
@@ -163,9 +164,13 @@ public final class Sim {
             .flatMap(build -> build.app().services().stream())
             .flatMap(declared -> request.header(declared.keys().header()).stream())
             .findFirst();
-    return keepsAnswers || key.isEmpty()
-        ? service.answer(request)
-        : lostAnswers.answer(service, request, key.get());
+    Http.Response answer =
+        keepsAnswers || key.isEmpty()
+            ? service.answer(request)
+            : lostAnswers.answer(service, request, key.get());
+    return answer instanceof FakeResponse fake && fake.header(WorkerSignatures.WANTED).isPresent()
+        ? WorkerSignatures.signed(fake, request, services(RemoteService.class).toList())
+        : answer;
   }
 
   /** Stops {@link #serve} from losing answers, for a test that counts or times attempts. */
@@ -176,13 +181,17 @@ public final class Sim {
 
   /** The application's service instance of that class, such as a fake that it was built with. */
   public <T> T service(Class<T> type) {
+    return services(type)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("No service is a " + type.getName()));
+  }
+
+  private <T> Stream<T> services(Class<T> type) {
     return builds.stream()
         .flatMap(build -> build.app().services().stream())
         .map(Service::instance)
         .filter(type::isInstance)
-        .map(type::cast)
-        .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("No service is a " + type.getName()));
+        .map(type::cast);
   }
 
   /**

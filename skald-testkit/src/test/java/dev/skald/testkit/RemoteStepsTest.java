@@ -14,7 +14,6 @@ import dev.skald.api.RemoteStep;
 import dev.skald.api.Saga;
 import dev.skald.api.WebhookVerifier;
 import dev.skald.testkit.SagaRun.Status;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -27,10 +26,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Skald's side of a step that a worker runs. {@code clients/tests} has the workers' side. */
 class RemoteStepsTest {
-  private static final URI WORKERS = URI.create("https://seats.example/steps");
+  private static final URI WORKERS = URI.create("http://seats.example/steps");
   private static final String OLD = "whsec_" + "A".repeat(32);
   private static final String NEW = "B".repeat(32);
 
@@ -101,11 +101,9 @@ class RemoteStepsTest {
             "upgrade",
             Integer.class,
             plan -> plan.step("upgrade", (row, done) -> new Seats.Upgrade(row)));
-    Sim sim = Sim.of(app(OLD).saga(upgrade));
-    byte[] body = result.replace('\'', '"').getBytes(UTF_8);
-    sim.serve(
-        "seats.example",
-        request -> new FakeResponse(200, Map.of("skald-outcome", "applied"), body));
+    Sim sim = Sim.of(app(OLD).saga(upgrade)).keepAnswers();
+    FakeResponse answer = applied(result.replace('\'', '"'));
+    sim.serve("seats.example", request -> WorkerSignatures.signed(answer, request, OLD));
 
     SagaRun<Seats.Voucher> run = sim.start(upgrade, "u", 1);
     sim.advance(Duration.ofSeconds(2));
@@ -113,23 +111,75 @@ class RemoteStepsTest {
     assertThat(run.status()).isEqualTo(status);
   }
 
-  @Test
-  void anAnswerOverPlainHttpShouldProveThatAWorkerGaveIt() {
-    Seats seats = new Seats(URI.create("http://seats.example/"), OLD);
-    Sim sim =
-        Sim.of(
-            App.named("cinema").service(RemoteService.of("seats", Seats.class, seats)).saga(BOOK));
-    sim.serve(
-        "seats.example",
-        request -> new FakeResponse(200, Map.of("skald-outcome", "applied"), new byte[] {'7'}));
+  private static Sim simAt(String endpoint) {
+    Seats seats = new Seats(URI.create(endpoint), OLD);
+    return Sim.of(
+        App.named("cinema").service(RemoteService.of("seats", Seats.class, seats)).saga(BOOK));
+  }
+
+  private static FakeResponse applied(String result) {
+    return new FakeResponse(200, Map.of("skald-outcome", "applied"), result.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "http://seats.example, RUNNING",
+    "http://127.0.0.1.example, RUNNING",
+    "https://seats.example, COMPLETED",
+    "http://127.0.0.1, COMPLETED"
+  })
+  void anUnsignedAnswerCountsOnlyIfNobodyCouldHaveChangedItOnTheNetwork(
+      String endpoint, Status status) {
+    Sim sim = simAt(endpoint);
+    sim.serve(URI.create(endpoint).getHost(), request -> applied("7"));
 
     SagaRun<Long> run = sim.start(BOOK, "b", 2);
     sim.advance(Duration.ofSeconds(2));
 
-    OpenBug.expect(
-        "a server that lacks the secret can settle a worker's step",
-        () -> assertThat(run.status()).isEqualTo(Status.RUNNING),
-        () -> assertThat(run.status()).isEqualTo(Status.COMPLETED));
+    assertThat(run.status()).isEqualTo(status);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"secret", "body", "status", "call", "reflected"})
+  void aForgedAnswerSettlesNoRunAndNoUndo(String forged) {
+    for (boolean ofUndo : List.of(false, true)) {
+      Sim sim = simAt("http://seats.example/").keepAnswers();
+      FakeWorker worker = worker();
+      sim.serve(
+          "seats.example",
+          request ->
+              request.json(Map.class).containsKey("undo") == ofUndo
+                  ? forge(forged, request)
+                  : worker.answer(request));
+      SagaRun<Long> run = sim.start(BOOK, "b", 1);
+      sim.advance(Duration.ofSeconds(5));
+
+      assertThat(run.status()).isEqualTo(ofUndo ? Status.COMPENSATING : Status.RUNNING);
+      assertThat(run.stalled().toString()).contains("signature is wrong");
+
+      sim.serve("seats.example", worker);
+      assertThat(run.await()).isEqualTo(Status.COMPENSATED);
+      assertThat(worker.inEffect(Seats.Hold.class)).isEmpty();
+    }
+  }
+
+  private static FakeResponse forge(String part, FakeRequest request) throws Exception {
+    FakeResponse signed = WorkerSignatures.signed(applied("7"), request, OLD);
+    return switch (part) {
+      case "secret" -> WorkerSignatures.signed(applied("7"), request, NEW);
+      case "body" -> new FakeResponse(200, signed.headers(), new byte[] {'8'});
+      case "status" ->
+          new FakeResponse(422, signed.headers(), signed.body())
+              .withHeader("skald-outcome", "refused");
+      case "call" ->
+          WorkerSignatures.signed(
+              applied("7"),
+              new FakeRequest(request.sent().header("webhook-signature", "v1,other")),
+              OLD);
+      default ->
+          new FakeResponse(200, signed.headers(), request.body())
+              .withHeader("skald-signature", request.header("webhook-signature").orElseThrow());
+    };
   }
 
   @Test

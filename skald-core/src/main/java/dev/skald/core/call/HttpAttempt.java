@@ -122,7 +122,9 @@ final class HttpAttempt extends InFlightCall implements Attempt {
   private Ending read(Http.Response response) throws Failure {
     Object result;
     try {
-      result = ((HttpAction<Object, Object>) action()).read(response);
+      result =
+          ((HttpAction<Object, Object>) action())
+              .read(code.service().instance(), requireNonNull(request), response);
     } catch (Refusal | RuntimeException notApplied) {
       return failure(requireNonNull(Ending.unwrap(notApplied)));
     }
