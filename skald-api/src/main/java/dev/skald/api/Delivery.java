@@ -20,8 +20,7 @@ public sealed interface Delivery {
 
   /**
    * The same, for an event that is named by another delivery in its {@link #orElse} chain. If none
-   * names it, a repeat can't be told from a second event, and is listed for an operator. If a later
-   * build sends that repeat to another saga, both take it.
+   * names it, the event is not delivered, and the provider gets 500.
    */
   static Delivery signal(
       Saga<?, ?> saga, @Nullable String id, String name, @Nullable Object value) {

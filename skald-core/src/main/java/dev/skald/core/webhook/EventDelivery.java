@@ -77,7 +77,7 @@ public final class EventDelivery {
     canCheckOffers = writesFormat7;
     Source source = event.source();
     if (source == null) {
-      visit(null, 0);
+      done.accept(IGNORED);
     } else if (keys.until() == KeptKeys.UNKNOWN) {
       done.accept(Response.problem(ResultCode.UNKNOWN, "This node has not heard from its cluster"));
     } else {
@@ -144,20 +144,14 @@ public final class EventDelivery {
         });
   }
 
-  /** An event with no id has no sequence, and no call. */
-  private void visit(@Nullable OfferSequence sequence, int position) {
-    Offer offer = sequence == null ? null : sequence.offer(event.id(), position);
+  private void visit(OfferSequence sequence, int position) {
+    Offer offer = sequence.offer(event.id(), position);
     switch (event.stops().get(position)) {
       case Unsendable(var answer) -> done.accept(answer);
-      case Ignore() -> {
-        if (offer == null) {
-          done.accept(IGNORED);
-        } else {
+      case Ignore() ->
           core.accept(
               new Request.SettleOffer(event.home(), offer, true),
               next(sequence, position, IGNORED, ResultCode.REFUSED));
-        }
-      }
       case ToSaga stop ->
           core.accept(
               stop.signal().with(offer, event.fallbackAfter(position)),
@@ -169,13 +163,13 @@ public final class EventDelivery {
   }
 
   private Consumer<Response> next(
-      @Nullable OfferSequence sequence, int position, Response ifTaken, ResultCode turnedDown) {
+      OfferSequence sequence, int position, Response ifTaken, ResultCode turnedDown) {
     return response -> {
       if (response.code().succeeded()) {
         done.accept(ifTaken);
       } else if (response.code() == turnedDown && position + 1 < event.stops().size()) {
         visit(sequence, position + 1);
-      } else if (response.code() == ResultCode.OUT_OF_ORDER && sequence != null) {
+      } else if (response.code() == ResultCode.OUT_OF_ORDER) {
         reopen(List.of(sequence));
       } else {
         done.accept(response);

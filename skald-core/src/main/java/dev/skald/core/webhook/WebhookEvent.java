@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A provider's event, as one build has translated it.
  *
- * @param source that of its first delivery that names it, even if that can't be sent; or null
+ * @param source that of its first delivery that names it, even if that can't be sent. Only an event
+ *     that is ignored may have none.
  * @param build tells this build's function from any other's
  * @param stops what to try, each only if the one before is turned down
  */

@@ -125,23 +125,20 @@ final class Translator<E> {
     return new WebhookEvent(webhook.name(), names, sourceOf(deliveries), build, stops);
   }
 
+  /** With no id, a repeat that a later build sends elsewhere would count again. */
   private static @Nullable Source sourceOf(List<Delivery> deliveries) {
     for (Delivery delivery : deliveries) {
-      Source source =
-          switch (delivery) {
-            case Delivery.Call call -> call.source();
-            case Delivery.Signal signal -> signal.source();
-            default -> null;
-          };
-      if (source != null) {
-        try {
-          return checked(source);
-        } catch (IllegalArgumentException unfit) {
-          return null; // That fails the event only if this delivery is needed.
-        }
+      if (delivery instanceof Delivery.Call call) {
+        return checked(call.source());
+      } else if (delivery instanceof Delivery.Signal signal && signal.source() != null) {
+        return checked(signal.source());
       }
     }
-    return null;
+    if (deliveries.getFirst() instanceof Delivery.Ignore) {
+      return null;
+    }
+    throw new IllegalArgumentException(
+        "The event has no id, so a repeat could count twice, and it was not delivered. Give Delivery.signal an eventId and a time");
   }
 
   private static Source checked(Source source) {

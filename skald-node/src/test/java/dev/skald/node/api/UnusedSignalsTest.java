@@ -302,11 +302,10 @@ class UnusedSignalsTest extends ApiFixture {
     begin("");
     send(Request.start("payment", "s", Json.write(""), 0));
     Delivery first = Delivery.signal(PAYMENT, "s", "paid", 7L);
-    delivery =
-        firstHasId
-            ? first.orElse(Delivery.call(new Wallet.Deposit(7), "ann", "e0", Instant.now()))
-            : first;
+    delivery = first.orElse(Delivery.call(new Wallet.Deposit(7), "ann", "e0", Instant.now()));
+    core = r -> send(firstHasId ? r : WebhookRepeatsTest.asWithNoId(r));
     assertThat(pay()).isEqualTo(200);
+    core = this::send;
     assertThat(send(new Request.Purge(new Address("payment", "s"), "")).status()).isEqualTo(200);
     delivery = Delivery.signal(PAYMENT, "s", "paid", 100L).orElse(refund);
 
@@ -386,9 +385,10 @@ class UnusedSignalsTest extends ApiFixture {
   }
 
   @Test
-  void aRepeatWithNoIdIsListedSinceItMayBeASecondPayment() throws IOException {
-    delivery = PAID;
+  void aRepeatWithNoIdFromTheLastReleaseIsListedSinceItMayBeASecondPayment() throws IOException {
+    delivery = NAMED;
     beginApproved("");
+    core = r -> send(WebhookRepeatsTest.asWithNoId(r));
     assertThat(pay()).isEqualTo(200);
     assertThat(stalled()).isEmpty();
 
@@ -399,7 +399,7 @@ class UnusedSignalsTest extends ApiFixture {
 
   @Test
   void aSignalThatMayBeIgnoredIsNeverListed() throws IOException {
-    delivery = PAID.orElse(Delivery.ignore());
+    delivery = NAMED.orElse(Delivery.ignore());
     beginApproved("keep");
 
     assertThat(pay()).isEqualTo(200);

@@ -15,6 +15,7 @@ import dev.skald.api.Reply;
 import dev.skald.api.Saga;
 import dev.skald.api.Turn;
 import dev.skald.core.port.Settings;
+import dev.skald.core.request.Fallback;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Response;
 import dev.skald.core.request.ResultCode;
@@ -27,7 +28,6 @@ import dev.skald.node.webhook.Webhooks;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
-import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -168,20 +168,26 @@ class WebhookRepeatsTest extends ApiFixture {
   }
 
   @Test
-  void anEventWithNoIdShouldCompleteOnlyOneSaga() throws IOException {
+  void anEventWithNoIdIsTurnedDownUntilABuildGivesItOne() throws IOException {
     begin("psp");
     Receipt receipt = new Receipt(Instant.EPOCH, null);
     send(Request.start("bill", "a", Json.write(1), 0));
     send(Request.start("bill", "b", Json.write(1), 0));
-    assertThat(post("psp", Delivery.signal(BILL, "a", "paid", receipt))).isEqualTo(200);
+    Delivery unnamed = Delivery.signal(BILL, "a", "paid", receipt);
 
-    post("psp", Delivery.signal(BILL, "b", "paid", receipt)); // As a later build reads its repeat.
+    assertThat(post("psp", unnamed)).isEqualTo(500);
+    assertThat(post("psp", unnamed.orElse(Delivery.ignore()))).isEqualTo(500);
+    assertThat(seen).noneMatch(Request.Signal.class::isInstance);
 
-    String status = Json.tree(send(Request.inspect("bill", "b")).body()).path("status").asString();
-    OpenBug.expect(
-        "the repeat of an event with no id counts again",
-        () -> assertThat(status).isEqualTo("running"),
-        () -> assertThat(status).isEqualTo("completed"));
+    assertThat(post("psp", Delivery.signal(BILL, "a", "paid", receipt, "e1", created)))
+        .isEqualTo(200);
+    code++;
+    serve(shop(0), "psp");
+    assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt, "e1", created)))
+        .isEqualTo(200);
+    assertThat(List.of("a", "b"))
+        .map(id -> Json.tree(send(Request.inspect("bill", id)).body()).path("status").asString())
+        .containsExactly("completed", "running");
   }
 
   @Test
@@ -392,7 +398,8 @@ class WebhookRepeatsTest extends ApiFixture {
 
     assertThat(send(Request.inspect("bill", "b")).status()).isEqualTo(410);
     assertThat(post("psp", named)).isEqualTo(200);
-    assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt))).isEqualTo(409);
+    assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt, "e2", created)))
+        .isEqualTo(409);
     Delivery repeat = Delivery.call(new Till.Add(5), "t1", "e1", created);
     // One build can't mean two things by an id, but the next may add a fallback.
     assertThat(post("psp", named.orElse(repeat))).isEqualTo(409);
@@ -442,7 +449,10 @@ class WebhookRepeatsTest extends ApiFixture {
     begin("psp");
     Delivery unnamed = Delivery.signal(BILL, "b", "paid", new Receipt(Instant.EPOCH, null));
     send(Request.start("bill", "b", Json.write(1), 0));
-    assertThat(post("psp", unnamed)).isEqualTo(200);
+    core = request -> send(asWithNoId(request));
+    assertThat(post("psp", unnamed.orElse(Delivery.call(new Till.Add(5), "t1", "e0", created))))
+        .isEqualTo(200);
+    core = this::send;
     cluster.time().skip(3 * DAY);
     cluster.time().runFor(60_000);
 
@@ -472,6 +482,13 @@ class WebhookRepeatsTest extends ApiFixture {
     assertThat(post("psp", Delivery.signal(BILL, "b", "paid", receipt).orElse(add("t1", 5))))
         .isEqualTo(409);
     assertThat(cents("t1")).isZero();
+  }
+
+  /** As release 0.6.0 sent an event that had none. */
+  static Request asWithNoId(Request request) {
+    return request instanceof Request.Signal signal
+        ? signal.with(null, Fallback.OPERATOR)
+        : request;
   }
 
   private void restartOn(int format) {

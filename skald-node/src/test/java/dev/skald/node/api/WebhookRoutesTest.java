@@ -74,22 +74,22 @@ class WebhookRoutesTest extends ApiFixture {
   private Delivery map(String kind) {
     Instant now = Instant.now();
     return switch (kind) {
-      case "signal" -> Delivery.signal(SALE, "s1", "paid", 5L);
+      case "unnamed" -> Delivery.signal(SALE, "s1", "paid", 5L);
       case "call" -> Delivery.call(new Till.Add(5), "t1", "e1", now);
       case "old" -> Delivery.call(new Till.Add(5), "t1", "e1", now.minus(Duration.ofHours(2)));
       case "ahead" -> Delivery.call(new Till.Add(5), "t1", "e1", now.plus(Duration.ofHours(2)));
-      case "named" -> Delivery.signal(SALE, "s1", "paid", 5L, "e1", now);
+      case "signal" -> Delivery.signal(SALE, "s1", "paid", 5L, "e1", now);
       case "no-name" -> Delivery.signal(SALE, "s1", "paid", 5L, "", now);
       case "ignore" -> Delivery.ignore();
-      case "signal-call" -> map("signal").orElse(map("call"));
-      case "signal-old" -> map("signal").orElse(map("old"));
+      case "signal-call" -> map("unnamed").orElse(map("call"));
+      case "signal-old" -> map("unnamed").orElse(map("old"));
       case "signal-ignore" -> map("signal").orElse(map("ignore"));
       case "call-ignore" -> map("call").orElse(map("ignore"));
       case "old-ignore" -> map("old").orElse(map("ignore"));
       case "closed" -> Delivery.call(new Till.Empty(), "t1", "e1", now);
       case "no-id" -> Delivery.call(new Till.Add(5), "t1", "", now);
-      case "wrong-signal" -> Delivery.signal(SALE, "s1", "payed", 5L);
-      case "wrong-type" -> Delivery.signal(SALE, "s1", "paid", "5");
+      case "wrong-signal" -> Delivery.signal(SALE, "s1", "payed", 5L, "e1", now);
+      case "wrong-type" -> Delivery.signal(SALE, "s1", "paid", "5", "e1", now);
       case "reçu" -> map("call");
       case "block" -> block();
       default -> throw new AssertionError("a secret");
@@ -171,7 +171,7 @@ class WebhookRoutesTest extends ApiFixture {
     "signal, GONE, 409, 1",
     "signal-ignore, GONE, 409, 1",
     "call, GONE, 409, 1",
-    "named, OK, 200, 1",
+    "unnamed, OK, 500, 0",
     "no-name, OK, 500, 0",
     "signal-ignore, CONFLICT, 200, 1",
     "signal-call, OK, 200, 1",
