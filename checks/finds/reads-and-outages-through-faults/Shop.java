@@ -68,6 +68,6 @@ public class Shop {
     }
     dev.skald.node.Skald.run(args, config -> App.named("shop").object("stock", new Stock(0)).saga(SALE)
         .service(Service.of("fraud", Fraud.class, new Fraud(fraud)))
-        .service(Service.of("pay", Pay.class, new Pay(pay)).withKeyLifetime(Duration.ofDays(1))));
+        .service(Service.of("pay", Pay.class, new Pay(pay)).withKeyLifetime(Duration.ofDays(1)).withAccount("shop")));
   }
 }

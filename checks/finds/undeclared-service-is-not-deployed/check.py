@@ -1,5 +1,5 @@
 """A build declares no key lifetime, so its calls in doubt would stall. `skald upgrade` must refuse that with the mend, whether the
-cluster runs or is stopped. OLD may name a built 0.6.0."""
+cluster runs or is stopped, and so must `skald node`, which containers run. OLD may name a built 0.6.0."""
 
 import os
 from harness import CHECKOUT, Cluster, skald, verdict
@@ -19,6 +19,7 @@ def upgrade(classes, *options):
 
 ends = [upgrade(undeclared), upgrade(declared)]
 kill_all(c)
-ends += [upgrade(undeclared), upgrade(declared), upgrade(undeclared, "--force")]
+code, said = skald("node", "--classpath", undeclared, "--main", "Shop", f"{c.dir}/n1/node.toml")
+ends += [(code == 0, "withKeyLifetime" in said), upgrade(undeclared), upgrade(declared), upgrade(undeclared, "--force")]
 refused, taken = (False, True), (True, False)
-verdict(ends == [refused, taken, refused, taken, taken], f"the upgrades gave {ends}")
+verdict(ends == [refused, taken, refused, refused, taken, taken], f"the upgrades gave {ends}")

@@ -165,6 +165,8 @@ final class Node {
     }
     cleanUp.push(new Watchdog(reactors, config.handlerTimeout())::close);
     cleanUp.push(this::stopLoops);
+    MissingDeclarations missing = MissingDeclarations.of(resultOf(catalog));
+    missing.refuseIfAsked();
     Transport transport = new Transport(config, clusterMap, peerTls, reactors, new Frames());
     Callers callers =
         new Callers(
@@ -255,7 +257,7 @@ final class Node {
         uri,
         config.loops(),
         config.memory().total() >> 20);
-    resultOf(catalog).services().forEach(each -> each.missingDeclaration().ifPresent(LOG::warn));
+    missing.required().forEach(LOG::warn);
     if (alone(config)) {
       LOG.warn("This cluster has one node, so it keeps one copy: losing this disk loses the data");
     }

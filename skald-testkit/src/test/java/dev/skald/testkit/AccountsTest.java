@@ -2,8 +2,10 @@ package dev.skald.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
+import dev.skald.api.ExternalRead;
 import dev.skald.api.ExternalStep;
 import dev.skald.api.Http;
 import dev.skald.api.HttpAction;
@@ -12,6 +14,7 @@ import dev.skald.api.Saga;
 import dev.skald.api.Service;
 import dev.skald.core.port.Settings;
 import dev.skald.core.request.Request;
+import dev.skald.model.catalog.Catalog;
 import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
@@ -19,18 +22,21 @@ import dev.skald.testkit.cluster.Node;
 import dev.skald.testsupport.OpenBug;
 import java.io.IOException;
 import java.net.URI;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +135,76 @@ class AccountsTest {
     }
   }
 
+  record Direct() {
+    record Write() implements Action<Direct, Long> {
+      @Override
+      public CompletionStage<Long> run(Direct direct, Attempt attempt) {
+        return attempt.fetch(() -> 1L << 40).thenCompose(n -> attempt.blockingUnderKey(key -> n));
+      }
+    }
+  }
+
+  record Helped() {
+    record Write() implements HttpAction<Helped, String>, ExternalStep<Helped, String> {
+      @Override
+      public Http.Request request(Helped helped, Attempt attempt) {
+        return Http.post(URI.create("http://bank.test/pay"), 1);
+      }
+
+      @Override
+      public String read(Http.Response answer) {
+        return "";
+      }
+
+      @Override
+      public CompletionStage<?> undo(Helped helped, String result, Attempt attempt) {
+        return Helper.erase(attempt);
+      }
+    }
+  }
+
+  interface Helper {
+    static CompletionStage<String> erase(Attempt attempt) {
+      return attempt.blocking(() -> "");
+    }
+  }
+
+  record Visible() {
+    record Look() implements ExternalRead<Visible, String> {
+      @Override
+      public CompletionStage<String> run(Visible visible, Attempt attempt) {
+        return attempt.blocking(() -> "");
+      }
+    }
+
+    record Write() implements Action<Visible, String> {
+      @Override
+      public CompletionStage<String> run(Visible visible, Attempt attempt) {
+        return attempt.http(Http.post(URI.create("http://bank.test/pay"), 1), answer -> "");
+      }
+    }
+  }
+
+  @Test
+  void aServiceWhoseLoginCannotBeSeenMustNameItsAccount() throws NoSuchAlgorithmException {
+    Service<?> visible = Service.of("bank", Visible.class, new Visible());
+    for (Service<?> hidden :
+        List.of(
+            Service.of("bank", Direct.class, new Direct()),
+            Service.of("bank", Helped.class, new Helped()),
+            visible.withTls(SSLContext.getDefault()))) {
+      assertThat(missingFrom(hidden)).get().asString().contains("bank", "withAccount");
+      assertThat(missingFrom(hidden.withAccount("a"))).isEmpty();
+    }
+    assertThat(missingFrom(visible)).isEmpty();
+  }
+
+  private static Optional<String> missingFrom(Service<?> service) {
+    Catalog catalog = new Catalog(App.named("shop").service(service.withKeys(KeyPolicy.STRIPE)));
+    return catalog.services().iterator().next().missingDeclaration();
+  }
+
+  /** This one's attempt goes through a function, where no check of the build can follow it. */
   @Test
   void blockingCodeWithNoNameShouldNotRepeatACallUnderAnotherLogin() {
     sell(shop(null, attempt -> pay(attempt, "blocking", "old")));

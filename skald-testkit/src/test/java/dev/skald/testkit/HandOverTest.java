@@ -129,7 +129,9 @@ class HandOverTest {
               App.named("shop")
                   .saga(SALE)
                   .service(
-                      Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofHours(3)))
+                      Service.of("bank", Bank.class, bank)
+                          .withKeyLifetime(Duration.ofHours(3))
+                          .withAccount("shop"))
                   .service(
                       Service.of("mail", Mail.class, new Mail())
                           .withKeyLifetime(Duration.ofHours(3))))
@@ -374,6 +376,7 @@ class HandOverTest {
         .saga(sale(new NextBank.Pay()))
         .service(
             Service.of("bank", NextBank.class, new NextBank())
+                .withAccount("shop")
                 .withKeyLifetime(Duration.ofHours(3)));
   }
 

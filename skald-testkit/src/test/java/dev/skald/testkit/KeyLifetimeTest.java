@@ -96,7 +96,9 @@ class KeyLifetimeTest {
               return charge;
             });
     Service<Returns> service =
-        Service.of("bank", Returns.class, bank).withKeyLifetime(Duration.ofSeconds(10));
+        Service.of("bank", Returns.class, bank)
+            .withKeyLifetime(Duration.ofSeconds(10))
+            .withAccount("shop");
     Sim sim = Sim.of(App.named("shop").saga(sale).service(service));
     SagaRun<Integer> run = sim.start(sale, "s", false);
     sim.advance(Duration.ofSeconds(30));
@@ -172,7 +174,7 @@ class KeyLifetimeTest {
   }
 
   private Service<Bank> bank(int failures) {
-    return Service.of("bank", Bank.class, new Bank(keys, failures));
+    return Service.of("bank", Bank.class, new Bank(keys, failures)).withAccount("shop");
   }
 
   private static App shop(Service<Bank> bank) {

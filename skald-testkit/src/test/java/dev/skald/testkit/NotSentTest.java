@@ -88,7 +88,8 @@ class NotSentTest {
   }
 
   private Sim shop(Function<Attempt, CompletionStage<String>> code) {
-    Service<Bank> bank = Service.of("bank", Bank.class, new Bank(code, refunds));
+    Service<Bank> bank =
+        Service.of("bank", Bank.class, new Bank(code, refunds)).withAccount("shop");
     return Sim.of(App.named("shop").saga(SALE).service(bank.withKeyLifetime(Duration.ofDays(1))));
   }
 

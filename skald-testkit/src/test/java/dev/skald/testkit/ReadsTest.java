@@ -213,7 +213,9 @@ class ReadsTest {
                     ? failWhileDown(attempt)
                     : CompletableFuture.failedStage(new Refusal("it was sent back")));
     Service<Bank> service =
-        Service.of("bank", Bank.class, bank).withKeyLifetime(Duration.ofSeconds(lifetime));
+        Service.of("bank", Bank.class, bank)
+            .withKeyLifetime(Duration.ofSeconds(lifetime))
+            .withAccount("shop");
     Sim sim = Sim.of(App.named("shop").saga(payout).service(service));
     SagaRun<Integer> run = sim.start(payout, "p", true);
     sim.advance(Duration.ofMinutes(1));
@@ -393,6 +395,7 @@ class ReadsTest {
             .saga(patient.apply(new NextFraud.Score()))
             .service(
                 Service.of("fraud", NextFraud.class, new NextFraud(effects))
+                    .withAccount("shop")
                     .withKeyLifetime(Duration.ofDays(1))));
     sim.advance(Duration.ofMinutes(1));
 

@@ -33,7 +33,7 @@ class InitTest {
     Path file = dir.resolve("n1/node.toml");
     Files.writeString(file, Files.readString(file).replace("1GiB", "2GiB"));
     assertThat(Cli.succeed("node", file).out().split("\0", -1))
-        .contains("-Xmx1120m")
+        .contains("-Xmx1120m", "-Dskald.requireDeclarations=true")
         .endsWith("dev.skald.tidewell.Main", file.toString(), "");
     Cli wrong = Cli.run("node", "--main", "com.example.Absent", file);
     assertThat(wrong.out()).isEmpty();

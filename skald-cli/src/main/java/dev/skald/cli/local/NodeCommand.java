@@ -4,6 +4,7 @@ import dev.skald.cli.jvm.ApplicationOptions;
 import dev.skald.cli.jvm.Example;
 import dev.skald.cli.jvm.JavaCommand;
 import dev.skald.cli.jvm.Libraries;
+import dev.skald.node.MissingDeclarations;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -54,8 +55,9 @@ public final class NodeCommand implements Callable<Integer> {
             libraries.inPlace(),
             main,
             config.toAbsolutePath());
+    String checked = "-D" + MissingDeclarations.REFUSE_PROPERTY + "=true";
     new AotCache(spec.commandLine().getErr()::println)
-        .addIfMade(JavaCommand.withFlags(command, List.of(libraries.inPlaceFlag())))
+        .addIfMade(JavaCommand.withFlags(command, List.of(libraries.inPlaceFlag(), checked)))
         .forEach(word -> out.print(word + '\0'));
     out.flush();
     return CommandLine.ExitCode.OK;

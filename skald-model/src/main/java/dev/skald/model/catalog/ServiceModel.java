@@ -79,15 +79,30 @@ public final class ServiceModel {
 
   /** What the application must add to this service's declaration, if anything. */
   public Optional<String> missingDeclaration() {
-    boolean onlyReads = !actions.isEmpty() && actions().stream().allMatch(ActionModel::onlyReads);
-    return service.keys().lifetime() != null || onlyReads
-        ? Optional.empty()
-        : Optional.of(
-            "Service "
-                + service.name()
-                + " does not declare how long it remembers an idempotency key, so no call in doubt"
-                + " can be repeated. Add withKeyLifetime(...) or withKeys(...) to its Service.of(...),"
-                + " as the service's documentation says");
+    if (!actions.isEmpty() && actions().stream().allMatch(ActionModel::onlyReads)) {
+      return Optional.empty();
+    } else if (service.keys().lifetime() == null) {
+      return Optional.of(
+          "Service "
+              + service.name()
+              + " does not declare how long it remembers an idempotency key, so no call in doubt"
+              + " can be repeated. Add withKeyLifetime(...) or withKeys(...) to its Service.of(...),"
+              + " as the service's documentation says");
+    } else if (service.keys().account() == null && hidesCredentials()) {
+      return Optional.of(
+          "Service "
+              + service.name()
+              + " names no account, and Skald can't see the login of its blocking code or TLS context,"
+              + " so a call in doubt could be repeated at another account. Add withAccount(name) to its"
+              + " Service.of(...), and change that name whenever the account changes");
+    }
+    return Optional.empty();
+  }
+
+  private boolean hidesCredentials() {
+    return service.tls() != null
+        || actions().stream()
+            .anyMatch(action -> !action.onlyReads() && BlockingEffects.areMadeBy(action.type()));
   }
 
   /** The age from which a call is no longer repeated, since the service may soon forget its key. */

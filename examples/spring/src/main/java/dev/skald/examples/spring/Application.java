@@ -27,6 +27,7 @@ public class Application {
             .service(
                 Service.of("invoices", Invoices.class, invoices)
                     .withKeyLifetime(Duration.ofDays(3650))
+                    .withAccount("invoices")
                     .withLimits(0, 10));
     return Skald.start(arguments.getNonOptionArgs().toArray(String[]::new), config -> app);
   }
