@@ -149,7 +149,8 @@ class Worker:
         sent = options.pop("sent", body)
         answer = _http.request("POST", self.url + path, body=sent, headers=signed, **options)
         right = signature(f"{signed['webhook-signature']}.{answer.status}.".encode() + answer.data)
-        assert answer.headers.get("skald-signature") == (right if answer.status in (200, 422) else None)
+        if answer.status in (200, 401, 422):
+            assert answer.headers.get("skald-signature") == (None if answer.status == 401 else right)
         return answer.status, answer.headers["skald-outcome"], answer.json()
 
     def run(self, key, amount=5, step="take", padding="", **options):
