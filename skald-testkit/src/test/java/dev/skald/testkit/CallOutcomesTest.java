@@ -32,9 +32,11 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
@@ -143,6 +145,9 @@ class CallOutcomesTest {
 
   /** The path of every request that arrived. */
   private final List<String> seen = new ArrayList<>();
+
+  /** The keys of the calls whose actions have run. */
+  private final Set<String> ranBefore = new HashSet<>();
 
   @BeforeEach
   void open() {
@@ -628,7 +633,7 @@ class CallOutcomesTest {
     bank.run =
         attempt -> {
           CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
-          if (attempt.number() > 1) {
+          if (!ranBefore.add(attempt.idempotencyKey())) {
             return charge;
           }
           CompletableFuture<String> waited =
@@ -656,7 +661,7 @@ class CallOutcomesTest {
     bank.run =
         attempt -> {
           CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
-          if (attempt.number() > 1) {
+          if (!ranBefore.add(attempt.idempotencyKey())) {
             return charge;
           }
           CompletableFuture<String> waited = waitFor(charge, style);
@@ -738,7 +743,7 @@ class CallOutcomesTest {
     AtomicInteger round = new AtomicInteger();
     bank.run =
         attempt -> {
-          if (attempt.number() > 1) {
+          if (!ranBefore.add(attempt.idempotencyKey())) {
             return post(attempt, "/charge");
           }
           CompletableFuture<CompletableFuture<String>> timed = new CompletableFuture<>();
@@ -863,17 +868,11 @@ class CallOutcomesTest {
     assertThat(attempts).hasValue(1);
   }
 
-  /** No timer fires, so a test sees what a node would. The last is the mend for the one before. */
   @ParameterizedTest
-  @CsvSource({
-    "allOf,false",
-    "either,false",
-    "bridge,false",
-    "token afterwards,false",
-    "cached token,false",
-    "nested,true"
-  })
-  void aStageThatSkaldCannotFollowNeverHandsOver(String style, boolean handsOver) {
+  @ValueSource(
+      strings = {"allOf", "either", "bridge", "token afterwards", "cached token", "nested"})
+  void aChainThroughTheActionsOwnFuturesHandsOverWithOneRequest(String style) {
+    answers("/charge", SLOW);
     bank.run =
         attempt -> {
           Function<String, CompletionStage<String>> charge = token -> post(attempt, "/charge");
@@ -887,21 +886,71 @@ class CallOutcomesTest {
             default -> waitFor(charge.apply("").toCompletableFuture(), style).thenCompose(next);
           };
         };
-    sell(true);
-    cluster.time().runFor(600_000);
 
-    assertThat(applied).hasSize(handsOver ? 2 : 1);
-    assertThat(stalled().toString().contains("Chain to the stage of attempt.http"))
-        .isEqualTo(!handsOver);
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(seen).containsExactly("/charge", "/last");
+  }
+
+  @Test
+  void aSecondRunThatAsksForAnotherRequestSendsNothingAndIsPassedOver() {
+    bank.run =
+        attempt -> {
+          String path = ranBefore.add("") ? "/charge" : "/spare";
+          return completedStage("")
+              .thenCompose(t -> post(attempt, path))
+              .thenApply(id -> "of " + path);
+        };
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(seen).containsExactly("/charge");
+    assertThat(ask(Request.inspect("sale", "s")).body()).asString(UTF_8).contains("of /charge");
+  }
+
+  @Test
+  void aRefusalInASecondRunDoesNotDropTheCharge() {
+    bank.run =
+        attempt -> {
+          boolean first = ranBefore.add("");
+          return completedStage("")
+              .thenCompose(t -> post(attempt, "/charge"))
+              .thenCompose(
+                  id -> first ? completedStage(id) : failedStage(Refusal.keyChecked("no")));
+        };
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(stalled().toString()).contains("has been applied");
+  }
+
+  @Test
+  void aSecondRunHasItsOwnTimeOut() {
+    bank.run = attempt -> after(8000).thenCombine(post(attempt, "/charge"), (late, id) -> id);
+    sell(true);
+    cluster.time().runFor(20_000);
+
+    assertThat(status()).isEqualTo("completed");
+    assertThat(seen).containsExactly("/charge");
+  }
+
+  @Test
+  void anAsyncStageNeedsNoSecondRun() {
+    AtomicInteger runs = new AtomicInteger();
+    bank.run =
+        attempt -> {
+          runs.incrementAndGet();
+          return post(attempt, "/charge").thenApplyAsync(String::strip, Runnable::run);
+        };
+
+    assertThat(sell(true)).isEqualTo("completed");
+    assertThat(runs).hasValue(1);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"nested", "request as a stage"})
-  void aChainThatACachedTokenHasStalledGoesOnUnderItsKeyOnceMended(String mend) {
+  void aChainThatASlowTokenHasStalledGoesOnUnderItsKeyOnceMended(String mend) {
     CompletionStage<String> token = completedStage("t");
     bank.run =
         attempt ->
-            token
+            after(5)
                 .thenCompose(t -> post(attempt, "/charge"))
                 .thenCompose(id -> attempt.then(new Bank.Last()));
     String status = sell(true);
@@ -1083,28 +1132,42 @@ class CallOutcomesTest {
   }
 
   @Test
-  void norShouldItIfThatWaitIsAsync() {
+  void norIfThatWaitIsAsync() {
     String sale =
         saleWithTimer(
             CompletableFuture::copy,
             (timed, charge) -> timed.thenComposeAsync(slow -> charge, Runnable::run));
 
     assertThat(sale).doesNotContain("not charged");
-    OpenBug.expect(
-        "a sound result with no lineage is refused once a timer has fired",
-        () -> assertThat(seen).containsExactly("/charge"),
-        () -> assertThat(seen).containsExactly("/charge", "/charge"));
+    assertThat(seen).containsExactly("/charge");
   }
 
   @Test
-  void aTimerOnTheActionsOwnFutureShouldGiveNoResultEither() {
+  void aTimerOnTheActionsOwnFutureGivesNoResultEither() {
     String sale =
         saleWithTimer(
             charge -> CompletableFuture.completedFuture("").thenCombine(charge, String::concat),
             (timed, charge) -> timed.thenCombine(after(3500), String::concat));
 
+    assertThat(sale).doesNotContain("not charged");
+    assertThat(seen).containsExactly("/charge");
+  }
+
+  @Test
+  void norShouldItIfTheRequestFollowsAWait() {
+    answers("/charge", SLOW, 200);
+    bank.run =
+        attempt -> {
+          CompletableFuture<String> timed =
+              after(5).thenCompose(t -> post(attempt, "/charge")).toCompletableFuture();
+          cluster.time().afterMillis(1000, () -> timed.complete("not charged"));
+          return timed.thenCombine(after(3500), String::concat);
+        };
+    assertThat(sell(true)).isEqualTo("completed");
+    String sale = new String(ask(Request.inspect("sale", "s")).body(), UTF_8);
+
     OpenBug.expect(
-        "a stand-in from a future that the attempt did not give is stored",
+        "a stand-in from the action's own future is stored if the effect follows a wait",
         () -> assertThat(sale).doesNotContain("not charged"),
         () -> assertThat(sale).contains("not charged"));
   }

@@ -108,19 +108,18 @@ final class StageOrigin {
   }
 
   /**
-   * Whether a result may stand in for this effect's answer. Once the action has cut short a stage
-   * that may have waited for that answer, a result must be seen to have waited for it.
+   * Whether a result is seen to have waited for this effect's answer.
    *
    * @param result null for a future that the attempt did not give
    */
-  boolean mayBeReplacedIn(@Nullable StageOrigin result) {
+  boolean isAwaitedBy(@Nullable StageOrigin result) {
+    return result != null && ancestry(List.of(result), deliveredAt).contains(this);
+  }
+
+  /** Whether the action has cut short a stage that may have waited for this effect's answer. */
+  boolean mayHaveBeenGivenUp() {
     long answeredAt = deliveredAt;
-    for (StageOrigin stage : family.cut) {
-      if (stage.cutAt < answeredAt && stage.mayAwait(this)) {
-        return result == null || !ancestry(List.of(result), answeredAt).contains(this);
-      }
-    }
-    return false;
+    return family.cut.stream().anyMatch(stage -> stage.cutAt < answeredAt && stage.mayAwait(this));
   }
 
   private boolean mayAwait(StageOrigin effect) {
