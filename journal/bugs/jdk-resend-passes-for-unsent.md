@@ -8,6 +8,9 @@
 
 **What was rejected.** Refusing to start without the flag mends only POST, and the JDK has no flag for the other methods.
 
-**What remains.** Skald sees nothing of what another library sends, so a `NotSent` after its hidden retry looks the same as a true one.
+**A sibling.** OkHttp resends by default, POST included. With 4.12.0 and a server that read a request and stopped, it threw a plain `ConnectException`, with the lost answer's failure only as a suppressed exception.
+So a cause that suppresses an `IOException` of another class is not believed either. Refusals by each of a host's addresses are all of one class, and still are.
+
+**What remains.** Skald sees nothing of what a library sends. If its failure keeps no trace of an earlier try, a `NotSent` after its hidden retry looks the same as a true one.
 
 **Test.** `NotSentTest.itIsNotBelievedOfARequestThatTheJdkHadSentBefore`.

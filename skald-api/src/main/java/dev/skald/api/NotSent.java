@@ -1,5 +1,6 @@
 package dev.skald.api;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
@@ -21,8 +22,9 @@ public final class NotSent extends RetryLater {
   private final boolean believed;
 
   /**
-   * {@code cause} is the failure that shows it, such as a refused connection. If that arose while
-   * the JDK's {@code HttpURLConnection} was sending a request again, the attempt is in doubt.
+   * {@code cause} is the failure that shows it, such as a refused connection. If that shows that it
+   * arose in a library's resend, as those of {@code HttpURLConnection} and OkHttp do, the attempt
+   * is in doubt.
    */
   public NotSent(Throwable cause) {
     this(cause.toString(), !aroseInResend(cause));
@@ -34,7 +36,7 @@ public final class NotSent extends RetryLater {
 
   private NotSent(String reason, boolean believed) {
     super(
-        (believed ? "nothing was sent: " : "the JDK had sent it once before: ") + reason,
+        (believed ? "nothing was sent: " : "its library had tried once before: ") + reason,
         Duration.ZERO);
     this.believed = believed;
   }
@@ -44,14 +46,29 @@ public final class NotSent extends RetryLater {
     return believed;
   }
 
-  /** The JDK connects again from within the method that has failed to read an answer. */
   private static boolean aroseInResend(Throwable cause) {
     return Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
         .limit(MOST_CAUSES)
-        .flatMap(each -> Arrays.stream(each.getStackTrace()))
+        .anyMatch(each -> followsFailedRead(each) || suppressesAnotherFailure(each));
+  }
+
+  /** The JDK connects again from within the method that has failed to read an answer. */
+  private static boolean followsFailedRead(Throwable failure) {
+    return Arrays.stream(failure.getStackTrace())
         .anyMatch(
             frame ->
                 frame.getClassName().equals("sun.net.www.http.HttpClient")
                     && frame.getMethodName().startsWith("parseHTTP"));
+  }
+
+  /**
+   * A library that retries may attach its earlier tries' failures. Only the same kind sent nothing
+   * too.
+   */
+  private static boolean suppressesAnotherFailure(Throwable failure) {
+    return Arrays.stream(failure.getSuppressed())
+        .anyMatch(
+            earlier ->
+                earlier instanceof IOException && !earlier.getClass().equals(failure.getClass()));
   }
 }

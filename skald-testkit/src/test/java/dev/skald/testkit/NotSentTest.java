@@ -255,6 +255,18 @@ class NotSentTest {
     assertThat(refunds).containsExactly("ch_1");
   }
 
+  /** These are OkHttp's failures after a server has died, and after each address has refused. */
+  @Test
+  void norIfItsCauseTellsOfAnEarlierFailureOfAnotherKind() {
+    IOException resent = new ConnectException("Failed to connect");
+    resent.addSuppressed(new IOException("unexpected end of stream"));
+    IOException refused = new ConnectException("Failed to connect");
+    refused.addSuppressed(new ConnectException("Failed to connect"));
+
+    assertThat(new NotSent(new IllegalStateException(resent)).isBelieved()).isFalse();
+    assertThat(new NotSent(refused).isBelieved()).isTrue();
+  }
+
   /** The server reads the request, and stops. The JDK reports only its second connection. */
   private static IOException sendToAServerThatDies(String method) throws Exception {
     ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
