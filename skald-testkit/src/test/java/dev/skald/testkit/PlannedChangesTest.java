@@ -18,7 +18,6 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
-import dev.skald.testsupport.OpenBug;
 import java.net.URI;
 import java.time.Duration;
 import java.util.IntSummaryStatistics;
@@ -189,15 +188,49 @@ class PlannedChangesTest {
   }
 
   @Test
-  void butTheyDoInASplit() {
+  void norInASplit() {
+    assertThat(mostHeldUpBy(this::orderSplit)).isLessThan(8);
+    assertThat(cluster.topology().shards()).hasSize(2);
+    assertDeclined("s", 100);
+  }
+
+  private void orderSplit() {
     ShardSpec whole = cluster.topology().shards().getFirst();
     Request split = Request.cluster("split", whole.id() + "-" + whole.end(), new byte[0]);
-    int most = mostHeldUpBy(() -> gateway.submit(List.of(split), answers -> {}));
+    gateway.submit(List.of(split), answers -> {});
+  }
 
-    OpenBug.expect(
-        "A service is held while its last attempts end",
-        () -> assertThat(most).isLessThan(8),
-        () -> assertThat(most).isBetween(15, 25));
+  @Test
+  void aSplitCutsOffNoSlowAttemptThatBeginsMeanwhile() {
+    AtomicInteger asked = new AtomicInteger();
+    serveDeclines(() -> asked.incrementAndGet() % 8 == 0 ? 4000 : 10);
+    for (int sales = 0; sales < 400; sales++) {
+      if (sales == 50) {
+        orderSplit();
+      }
+      gateway.submit(List.of(start("s" + sales)), answers -> {});
+      cluster.time().runFor(50);
+    }
+
+    assertThat(cluster.topology().shards()).hasSize(2);
+    assertDeclined("s", 400);
+    assertThat(asked).hasValue(400);
+  }
+
+  @Test
+  void ifTheLeaderDiesAfterASplitItsCallsAreRepeatedOnceTheyHaveTimedOut() {
+    AtomicInteger asked = countDeclines(9000);
+    for (int sale = 0; sale < 10; sale++) {
+      gateway.submit(List.of(start("s" + sale)), answers -> {});
+    }
+    orderSplit();
+    assertThat(cluster.time().runUntil(() -> cluster.topology().shards().size() == 2, 5000))
+        .isTrue();
+    assertThat(asked).hasValue(10);
+
+    first.crash();
+
+    assertThat(cluster.time().runUntil(() -> asked.get() == 20, 13_000)).isTrue();
   }
 
   @Test

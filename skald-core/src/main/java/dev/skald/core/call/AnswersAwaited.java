@@ -27,6 +27,10 @@ public final class AnswersAwaited {
     int sendersTerm = frame.varint();
     int owed = frame.varint();
     LateAnswer answer = frame.remaining() > 0 ? LateAnswer.read(frame) : null;
+    if (answer != null && answer.row() != null) {
+      arrived.add(answer); // Nothing waits for it, since its row is not due.
+      return;
+    }
     if (sendersTerm != term) {
       term = sendersTerm;
       answered.clear();

@@ -16,6 +16,7 @@ import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.StalledWork;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.ServiceModel;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -113,6 +114,9 @@ public final class Calls implements CallIntake {
   /** Whether the change that it winds down for lets it pass answers on to its successor. */
   private boolean passesOn;
 
+  /** The attempts whose answers go to the halves of a split that is about to be made. */
+  private List<InFlightCall> passedInSplit = List.of();
+
   private AnswersAwaited awaited = new AnswersAwaited();
   private final KeyAges ages;
   private final Outcomes outcomes;
@@ -139,7 +143,24 @@ public final class Calls implements CallIntake {
     context.rows.forEachKey(Table.SERVICE, key -> service(key.from(1).string()));
     resident.all().forEach(slot -> service(slot.service));
     context.rows.forEachKey(Table.PERMITS, key -> permitServer(PermitAccount.serviceOf(key)));
-    context.beforeSplit(() -> spillWhile(oldest -> true));
+    context.beforeSplit(this::spillForSplit);
+  }
+
+  private void spillForSplit() {
+    if (passesOnInSplit()) {
+      long now = context.loop.millis();
+      passedInSplit = flights.stream().filter(InFlightCall::canBePassedOn).toList();
+      for (InFlightCall flight : passedInSplit) {
+        long began = flight.launched() ? flight.launchedAt() : now;
+        long left = Math.max(0, began + flight.timeout() - now) + AnswersOwed.MARGIN_MILLIS;
+        flight.calls().spill(flight.slot(), context.passed() + left);
+      }
+    }
+    spillWhile(oldest -> true);
+  }
+
+  public boolean passesOnInSplit() {
+    return context.rows.writes(Format.V7);
   }
 
   /** Null if this build has no such service, or another shard has its server. */
@@ -428,9 +449,10 @@ public final class Calls implements CallIntake {
     }
   }
 
-  /** A call that is still resident, with the very same mark, has had no other attempt. */
+  /** A call that is where it was, with the very same mark, has had no other attempt. */
   private void adopt(LateAnswer answer, long now) {
-    Slot slot = resident.get(answer.number());
+    Key row = answer.row();
+    Slot slot = row == null ? resident.get(answer.number()) : queueOf(row).findUntaken(row);
     if (slot != null
         && !slot.taken
         && LateAnswer.markOf(slot) == answer.mark()
@@ -578,6 +600,12 @@ public final class Calls implements CallIntake {
             .filter(flight -> passesOn && flight.canBePassedOn() && flight.launched())
             .toList();
     return new AnswersOwed(context, term, successors, owed, ended);
+  }
+
+  /** The same, before a split's entry. */
+  public AnswersOwed passOnToHalves(int term) {
+    List<InFlightCall> owed = passedInSplit.stream().filter(InFlightCall::launched).toList();
+    return new AnswersOwed(context, term, List.of(), owed, ended);
   }
 
   /** Before anything else, has it take the last leader's answers rather than repeat those calls. */

@@ -1,22 +1,35 @@
 package dev.skald.core.call;
 
+import dev.skald.core.state.Key;
 import dev.skald.model.wire.Bytes;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How a resident call's first attempt has ended, on a node that has since handed its shard over.
+ * How a resident call's first attempt has ended, on a node that has since handed its shard over or
+ * split it.
  *
- * @param number the call's {@link Slot#number}
+ * @param number the call's {@link Slot#number}, or 0 if it has a row
+ * @param row the row that a split has made of it, from format 7 on
  * @param mark the {@link #markOf} the call as it was logged, since numbers may be used again
  * @param call the call as the attempt has left it
  */
-record LateAnswer(long number, long mark, Call call, long tookMillis, Ending ending) {
+record LateAnswer(
+    long number, @Nullable Key row, long mark, Call call, long tookMillis, Ending ending) {
   private static final int APPLIED = 0;
   private static final int REFUSED = 1;
   private static final int FAILED = 2;
   private static final Ending.Cause[] CAUSES = Ending.Cause.values();
+
+  static LateAnswer of(InFlightCall flight, long now) {
+    Slot slot = flight.slot();
+    Ending ending = flight.ending();
+    long number = slot.row == null ? slot.number : 0;
+    return new LateAnswer(
+        number, slot.row, markOf(slot), flight.call(), now - flight.launchedAt(), ending);
+  }
 
   static long markOf(Slot slot) {
     Output out = new Output(slot.bytes);
@@ -25,7 +38,9 @@ record LateAnswer(long number, long mark, Call call, long tookMillis, Ending end
   }
 
   static LateAnswer read(Input in) {
-    return new LateAnswer(in.varlong(), in.i64(), Call.read(in), in.varlong(), readEnding(in));
+    long number = in.varlong();
+    Key row = number == 0 ? new Key(in.bytes()) : null;
+    return new LateAnswer(number, row, in.i64(), Call.read(in), in.varlong(), readEnding(in));
   }
 
   private static Ending readEnding(Input in) {
@@ -38,7 +53,11 @@ record LateAnswer(long number, long mark, Call call, long tookMillis, Ending end
   }
 
   void writeTo(Output out) {
-    call.writeTo(out.varint(number).i64(mark));
+    out.varint(number);
+    if (row != null) {
+      out.bytes(row.bytes());
+    }
+    call.writeTo(out.i64(mark));
     out.varint(tookMillis);
     switch (ending) {
       case Ending.Applied(byte[] result) -> out.u8(APPLIED).bytes(result);

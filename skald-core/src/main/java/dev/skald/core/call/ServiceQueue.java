@@ -287,6 +287,10 @@ final class ServiceQueue implements Row {
     return slot;
   }
 
+  @Nullable Slot findUntaken(Key row) {
+    return context.rows.get(row, Call::read) == null || isTaken(row) ? null : slotOf(row);
+  }
+
   /** Where a call that an earlier leader had is now, unless it has left that queue. */
   @Nullable Slot reclaim(Slot earlier) {
     Slot slot = resident.get(earlier.number);
@@ -408,6 +412,13 @@ final class ServiceQueue implements Row {
       remove(slot);
       store(slot);
     }
+  }
+
+  /** Spills a resident call to a row that no leader tries until then. */
+  void spill(Slot slot, long due) {
+    remove(slot);
+    slot.due = due;
+    store(slot);
   }
 
   void spillWaiting() {

@@ -529,6 +529,14 @@ public final class Leader {
     return calls.windDown(mostMillis, passesOn);
   }
 
+  public boolean windDownCallsForSplit(long mostMillis) {
+    return calls.windDown(mostMillis, calls.passesOnInSplit());
+  }
+
+  public AnswersOwed passAnswersToHalves(int term) {
+    return calls.passOnToHalves(term);
+  }
+
   public AnswersOwed passAnswersOn(int term, List<Integer> successors) {
     return calls.passOn(term, successors);
   }

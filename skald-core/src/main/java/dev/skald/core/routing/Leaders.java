@@ -52,6 +52,12 @@ public final class Leaders {
     return belief != null ? belief.node() : members(shard).getFirst();
   }
 
+  /** Whether this node's own replica of the shard knows of a leader. */
+  public boolean isKnown(int shard) {
+    Belief belief = beliefs.get(shard);
+    return belief != null && belief.source() == Source.OWN_REPLICA;
+  }
+
   /** What this node's own replica knows, which outranks what others say. */
   public synchronized void observe(int shard, int leader) {
     beliefs.put(

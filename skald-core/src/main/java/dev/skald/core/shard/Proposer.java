@@ -219,6 +219,7 @@ final class Proposer {
     }
     if (current.splitter().closing()) {
       byte[] split = current.splitter().entry(state);
+      onHandOver.accept(Replica.NOBODY, leader.passAnswersToHalves(term));
       // The lower half gets a speculation of its own when the entry is applied.
       dropSpeculation(node);
       propose(split);
@@ -352,7 +353,7 @@ final class Proposer {
     current.archiver().tick();
     Leader leader = current.leader();
     if (free && unchanging(current) && !checkpoints.backlogged()) {
-      current.splitter().tick(() -> leader.windDownCalls(WIND_DOWN_MILLIS, false));
+      current.splitter().tick(() -> leader.windDownCallsForSplit(WIND_DOWN_MILLIS));
     }
     current
         .mover()
