@@ -1,45 +1,48 @@
 # Assumptions about calls that stay
 
 Each of these can lose money or stall a call. For each there are two histories that look the same to Skald and need opposite answers, so a design can only choose which of them to get wrong. Each has a test that is expected to fail, or that shows the stall.
+The proofs were written by a model, and have not been checked by machine.
 
-Three neighbours were closed: [the JDK's hidden resend](bugs/jdk-resend-passes-for-unsent.md), [a timer on one of the attempt's stages](bugs/timer-gives-stand-in-result.md) and [an unasked coding](bugs/unasked-coding-stalls-call.md). The designs below were reasoned through against the code, and not built.
+An earlier version of this entry gave such a pair for more cases, and was too quick. A pair only shows that *one look* can't tell. These were then closed, or narrowed to what follows:
 
-## A result from the action's own future
+| case | what the pair had overlooked |
+| --- | --- |
+| [An event with no id](bugs/event-with-no-id-counts-twice.md) | It can be refused, and the provider repeats it. |
+| [An unsigned answer](bugs/forged-worker-answer.md) | Workers can be upgraded first. |
+| [No account, and no lifetime under Helm](bugs/undeclared-service-starts.md) | The build can be refused. |
+| [A timer on the action's own future, and a cached token](bugs/own-future-hides-timer.md) | The action can be run again with its answer at hand. |
+| [A failed login](bugs/failed-login-stalls-decline.md) | The next attempt shows that the action has no client of its own. |
+| [A split](bugs/slow-declines-stall-in-split.md) | It was only unbuilt. |
 
-One action copies the answer into a future of its own. Another lets its timer fill that future. Skald sees the same request, answer and foreign stage. Refusing both stalls the first after its effect, at every attempt. (`CallOutcomesTest`)
+Three neighbours had been closed before: [a library's hidden resend](bugs/jdk-resend-passes-for-unsent.md), [a timer on one of the attempt's stages](bugs/timer-gives-stand-in-result.md) and [an unasked coding](bugs/unasked-coding-stalls-call.md).
+
+## An outcome from the action's own future
+
+One action copies the answer into a future of its own. Another lets its timer fill that future. Skald sees the same effect, answer and foreign stage. A second run tells them apart only if the answer is there before any timer can fire.
+
+- **Blocking code.** To have its value at once, the second run must skip the work. But that work may be what fills the future, and making it again takes as long as before.
+- **A request after a wait.** If the action first waits for a future of its own, a timer can fire in that wait, in every run.
+
+Refusing both actions stalls the first after its effect, at every attempt. Skald takes the result, and refuses the hand-over, which could charge a second card.
+
+One part of this is no proof. Where the wait is for `attempt.fetch` of a request, the second run could be given that answer again too. That was not built: it would keep every look-up's answer for the whole attempt, and must match each to its request. (`CallOutcomesTest`)
+
+## `NotSent` after a resend that leaves no trace
+
+A library's connection is refused. Or it sends, loses the answer, connects again, is refused, and throws the same exception. Skald sees none of its sockets.
+Believing neither would take `NotSent` away: every saga would then hold its stock through an outage, and be charged and refunded after it. So it is the application's word, as a `Refusal` is. (`NotSentTest`)
 
 ## An account with no name
 
-After a restart, blocking code repeats a call in doubt. Its library has the same login, or one for another account, and Skald sees neither. A client certificate can be seen, but a renewal and a change of account both give a new one.
+After a restart, blocking code repeats a call in doubt. Its library has the same login, or one for another account, from a file or a vault that Skald never reads. Only the application knows, so it must say, and a name that is left unchanged is believed.
 
-Stalling every such repeat after a restart would turn each crash into an operator's work. Requiring a name stops programs that work, and a name is as easily left unchanged as left out. A header that varies is the same pair, and there Skald stalls, since it has seen a change. (`AccountsTest`)
+That a build which escapes the check is still run is a choice, and no proof. Stalling its repeats after each restart would be sound, and would turn each crash into an operator's work. (`AccountsTest`)
 
-## A webhook's event with no id
-
-[A repeat and a second payment can have the same bytes](unavoidable-limits.md#a-webhooks-event-with-no-id), and a provider may change a field in each copy. So a hash of the body would drop some payments and still miss some repeats. A delivery is made at run time, so no deploy can find one with no id, and refusing it would turn away the payments of a program that works. (`WebhookRepeatsTest`)
-
-## A worker's unsigned answer
-
-A forged answer over plain HTTP is byte for byte that of a worker which follows the published protocol.
-
-| design | what it gets wrong |
-| --- | --- |
-| Verify a signature if there is one | The forger leaves it out. |
-| Require one once a service has sent one | The forger strips it from the start, and a rollback of the workers stalls every step. |
-| Require one, unless over HTTPS or loopback | It is sound. But every earlier worker, any in another language, and `FakeWorker`, which has no secret, would stall in mid-roll, on networks that their operators trust. |
-
-So this one is a choice, and no proof: the third design would do, in a release after one whose workers sign. It also needs an `HttpAction`'s reader to see its request, which is new API. It would still leave inputs and results readable, which HTTPS does not. (`RemoteStepsTest`)
-
-## A service with no key lifetime, under Helm
-
-The service remembers a key, or has forgotten it, and only the declaration says which. So a call in doubt is listed and never repeated, which loses nothing. Refusing to start would finish no such call, and would stop a node that restarts on the build that it already ran. (`KeyLifetimeTest`)
+A header that varies, in a service with no name, is the same pair: a request's id, or another account's token. Values are never saved, so the first can't be sent again either. There Skald stalls, and the test kit shows that in the first test, with the mend.
 
 ## A plain decline after doubt
 
-- **After a closed connection.** The server read the request before it closed, or did not. A plain refusal of the repeat says nothing of that. (`MisjudgedCallsTest`)
-- **After a failed login.** An action that has not yet asked for its effect has sent nothing, or has charged with a client of its own. Trusting the first [lost an undo](one-effect.md#an-actions-own-client). (`CallOutcomesTest`)
-- **After a split or a stop.** This is no such pair, and is a bug. A hand-over passes its attempts' answers on, and [no length of wait can replace that](bugs/slow-call-undoes-others-in-split.md). But a passed answer finds its call by a resident number, and a split spills every call to rows. It would have to name the row, go to both halves, and keep their new leaders from repeating those rows meanwhile. That was not built. (`slow-declines-stall-in-split`)
-
-## A hand-over from a foreign stage
-
-`cached.thenCompose(http).thenCompose(then)` runs the same code of Skald's whether or not a timer ended the stage in the middle. Going by the thread that runs it [charged 4 of 1,200 sales twice](one-effect.md#an-actions-own-timer). A method that takes the effect's stage would mend only programs that are changed, and those can already chain to that stage. (`CallOutcomesTest`)
+- **After a closed connection.** The server read the request before it closed, or did not. A plain refusal of the repeat says nothing of that, and [a protocol's word for it was false behind a proxy](bugs/haproxy-refusal-hides-charge.md). (`MisjudgedCallsTest`)
+- **After a failed login under another leader.** That leader ran the same action, or an earlier build's that charged with a client of its own. Storing the build with the call would tell these apart unless there was a deploy, and was not built. (`CallOutcomesTest`)
+- **After a stop.** A process that must end within a limit loses any answer that comes later, and that answer was a charge or a decline. (`MisjudgedCallsTest`)
+- **After a split or a move, for an action's own code or a repeat.** This is no such pair. Such an attempt saves its effect through its leader as it goes, so it can't be passed on as it is, and is waited for 11 s.

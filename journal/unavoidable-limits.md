@@ -99,8 +99,8 @@ An independent tester checked each proof. Four show only that *this* design can'
 
 | case | the design that avoids it | where it is now |
 | --- | --- | --- |
-| An action's result | Take a result only from the effect's continuation. | An assumption, beside the one on undos: the application's own code returns the wrong value. |
-| A webhook's event with no id | Refuse such a delivery. | An assumption, like a client's key. 0.5.0 promised nothing for such an event either. |
+| An action's result | Take a result only from the effect's continuation. | [Mostly closed](bugs/own-future-hides-timer.md), by another design. The rest is an assumption. |
+| A webhook's event with no id | Refuse such a delivery. | [Built](bugs/event-with-no-id-counts-twice.md). |
 | A dead letter that Connect writes | Refuse every converter that can fail only for a while. | [Built](old-doubts.md). |
 | A leader that restarts just after a suspension | Let what its entry began run late. | [Built](suspended-leaders.md#the-last-two-cases). |
 

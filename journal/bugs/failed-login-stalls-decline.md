@@ -1,11 +1,16 @@
-# A decline stalls after an attempt that failed at its login
+# A plain decline stalled after a failed login
 
-**Found by** an independent tester, with the manual's recipe for PayPal. 0.4.0 fails too.
+**Found by** an independent tester, and [kept as an assumption](../assumptions-about-calls.md#a-plain-decline-after-doubt).
 
-**How it showed.** The first request for a token got 503, so no capture was sent. The next attempt's capture was declined, and the sale waited for an operator.
+**How it showed.** `fetch(login).thenCompose(http)` failed to log in, and at its next attempt the card was declined with a plain `Refusal`. The call waited for an operator, though only one request had ever left.
 
-**Cause.** An action's own code may reach a service by means that Skald does not see. So a failed attempt counts as unsent only if the action is an `HttpAction`, or returns the very stage of its request.
+**Cause.** An action that has not asked for its effect may have a client of its own, so that attempt leaves doubt.
 
-**Not fixed.** Believing any other attempt would trade this stall for a charge that stands beside a `compensated` saga.
+**Fix.** The doubt stays, so such a call is never dropped. But the manual already forbids an effect beside a client of one's own. So once the same code does ask for its effect, those attempts are known to have had none, and that effect's refusal settles the call.
+Only the leader that saw each of them end at a failed look-up believes this. It remembers 16,384 such calls, and stores nothing.
 
-**Test.** The check of this name, which is expected to fail.
+**Why not store it.** The earlier build may have used its own client, and a restore or `--repeat` also leaves doubt with no saved request. [Trusting an attempt that has not asked lost an undo](../one-effect.md#an-actions-own-client).
+
+**Cost.** One look-up in an empty map for each attempt of an action that is no `HttpAction`.
+
+**Tests.** `CallOutcomesTest.aPlainDeclineIsBelievedAfterFailedLogins`, and the three after it.

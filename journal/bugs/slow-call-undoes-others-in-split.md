@@ -13,6 +13,6 @@ The second design held a service by its slowest action, so a statement of 8 s he
 **Fix.** An attempt is allowed twice its action's usual time, and at least a second. One that is later may take the whole wait. A service is held only once the expected wait is within its quickest action's allowance.
 
 **Not covered.** A service is still held for about one of its quickest answers, so a saga with less time than that to spare is undone. And slow attempts that begin during the wait can be cut off by its end, so their plain declines wait for an operator: `slow-declines-stall-in-split` had 5 of 76, against 10 on 0.4.0.
-Each is the other's cure. Only handing attempts in flight to the next leader would mend both.
+Each is the other's cure. Only handing attempts in flight to the next leader would mend both, which [was built later](slow-declines-stall-in-split.md).
 
 **Test.** `PlannedChangesTest.oneLateAnswerHoldsUpNoOtherCall` and `norDoesASlowActionOfTheSameService`. The checks are this one, `slow-call-undoes-others-at-usual-bank` and `slow-action-undoes-quick-one-in-split`.

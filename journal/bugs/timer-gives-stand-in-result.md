@@ -12,6 +12,6 @@
 
 **Cost.** One atomic increment for each delivery, and a walk over the result's few stages. An `HttpAction` runs none of it. An action that goes on from a timed-out stage, and then reads the answer in a way that has no lineage, is repeated until its service is quicker than its timer.
 
-**Left.** A timer on a future that Skald did not make can't be seen. [No design closes that](../assumptions-about-calls.md).
+**Left.** A timer on a future that Skald did not make can't be seen. [A second run](own-future-hides-timer.md) later closed most of that.
 
 **Tests.** `CallOutcomesTest.norIsOneThatTookThePlaceOfADerivedStages`, and the three after it.

@@ -367,13 +367,54 @@ class CallOutcomesTest {
     assertThat(answered).containsExactly(false);
   }
 
-  /** An action that has not asked for its effect may be making it with a client of its own. */
   @Test
-  void aFailedLoginShouldPutNothingInDoubt() {
-    String status = declinedAfterFailedLogin(false);
+  void aPlainDeclineIsBelievedAfterFailedLogins() {
+    assertThat(declinedAfterFailedLogin(false)).isEqualTo("compensated");
+  }
+
+  @Test
+  void butNotOneFromTheActionsOwnClient() {
+    answers("/confirm", 503);
+    bank.run =
+        attempt ->
+            ranBefore.add("")
+                ? attempt.http(Http.get(BANK.resolve("/confirm")), CallOutcomesTest::outcome)
+                : failedStage(new Refusal("its own client was turned away"));
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(stalled().toString()).contains("an earlier attempt may have been applied");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfARequestHasLeftBeforeOrSince(boolean before) {
+    answers("/token", before ? 200 : 503, before ? 503 : 200, 200);
+    answers("/charge", 500, 400);
+    bank.run = this::logInAndCharge;
+
+    assertThat(sell(true)).isEqualTo("running");
+    assertThat(stalled().toString()).contains("an earlier attempt may have been applied");
+  }
+
+  private CompletionStage<String> logInAndCharge(Attempt attempt) {
+    return attempt
+        .http(Http.get(BANK.resolve("/token")), CallOutcomesTest::outcome)
+        .thenCompose(token -> post(attempt, "/charge"));
+  }
+
+  /** The build that failed to log in may have had a client of its own. */
+  @Test
+  void aPlainDeclineShouldBeBelievedThoughTheLeaderHasChangedSinceTheLogin() {
+    answers("/token", 503);
+    answers("/charge", 400);
+    bank.run = this::logInAndCharge;
+    sell(true);
+    answers("/token", 200);
+    restart();
+    String status = status();
 
     OpenBug.expect(
-        "a plain decline stalls after a failed login",
+        "a plain decline stalls after a failed login under another leader",
         () -> assertThat(status).isEqualTo("compensated"),
         () -> assertThat(status).isEqualTo("running"));
   }
@@ -384,7 +425,7 @@ class CallOutcomesTest {
   }
 
   private String declinedAfterFailedLogin(boolean asks) {
-    answers("/token", 503, 200);
+    answers("/token", 503, 503, 200);
     answers("/charge", 400);
     bank.run =
         attempt -> {

@@ -74,6 +74,8 @@ final class AttemptHandle implements Attempt {
 
   private boolean askedLookUp;
 
+  private boolean lookUpFailed;
+
   /** Whether a look-up has had an answer that could show an earlier attempt's effect. */
   private boolean found;
 
@@ -110,7 +112,7 @@ final class AttemptHandle implements Attempt {
     this.flight = flight;
     this.deliveries = deliveries;
     repeats = flight.repeats();
-    effect = new Effect(flight.earlierInDoubt());
+    effect = new Effect(flight.earlierInDoubt(), flight.onlyLoginsFailed);
     number = call.stats().attempts();
     trace = call.trace();
     onlyReads = flight.onlyReads;
@@ -228,6 +230,11 @@ final class AttemptHandle implements Attempt {
     return !opened
         || ((effectIsAll || saidNotSent) && effect.neverLeft())
         || (saidNotSent && effect.state() == EffectState.NONE);
+  }
+
+  /** Whether a look-up has failed, and the action has not asked for its effect. */
+  synchronized boolean stoppedAtLookUp() {
+    return lookUpFailed && effect.state() == EffectState.NONE;
   }
 
   synchronized boolean mayBeLetIn() {
@@ -487,10 +494,12 @@ final class AttemptHandle implements Attempt {
   }
 
   private synchronized void lookUpEnded(@Nullable Object answer, @Nullable Throwable thrown) {
-    found |=
+    boolean heard =
         answer instanceof Http.Response response
             ? EffectState.maySucceed(response.status())
             : thrown == null;
+    found |= heard;
+    lookUpFailed |= !heard || thrown != null;
   }
 
   private <T> CompletionStage<T> watchRequest(

@@ -118,6 +118,7 @@ public final class Calls implements CallIntake {
   private List<InFlightCall> passedInSplit = List.of();
 
   private AnswersAwaited awaited = new AnswersAwaited();
+  private final FailedLogins failedLogins = new FailedLogins();
   private final KeyAges ages;
   private final Outcomes outcomes;
   private final RunnerInquiries inquiries;
@@ -350,7 +351,7 @@ public final class Calls implements CallIntake {
     InFlightCall flight =
         code.isOneRequest()
             ? new HttpAttempt(home, choice, code, ranAt, keyMillis)
-            : new CodeAttempt(home, choice, code, ranAt, keyMillis);
+            : new CodeAttempt(home, choice, code, ranAt, keyMillis, failedLogins);
     flight.prepare();
     if (gate.stops(choice, flight, ranAt, listener)) {
       return;

@@ -43,6 +43,11 @@ final class CodeAttempt extends InFlightCall {
   /** Whose outcome counts. Only the first run says what became of the effect. */
   private AttemptHandle decisive;
 
+  private final FailedLogins failedLogins;
+
+  /** Whether the call is one of those. */
+  final boolean onlyLoginsFailed;
+
   /** Whether the committed call has the action's effect. */
   private boolean effectSaved = progress().hasEffect();
 
@@ -68,8 +73,16 @@ final class CodeAttempt extends InFlightCall {
   /** Ends the attempt on the loop. Any thread may set it, by completing the action's stage. */
   private volatile @Nullable Runnable completion;
 
-  CodeAttempt(Home home, Throttle.Choice choice, ActionCode code, long now, long keyMillisLeft) {
+  CodeAttempt(
+      Home home,
+      Throttle.Choice choice,
+      ActionCode code,
+      long now,
+      long keyMillisLeft,
+      FailedLogins failedLogins) {
     super(home, choice, code, now, keyMillisLeft);
+    this.failedLogins = failedLogins;
+    onlyLoginsFailed = !restored && failedLogins.take(code.key(), choice.call().stats());
     env = home.context().env;
     inNextTurn = home.inNextTurn();
     decisive = attempt = new AttemptHandle(this, deliveries, code.call());
@@ -352,7 +365,14 @@ final class CodeAttempt extends InFlightCall {
       metFullAddress = false;
       takeBackCount();
     }
-    return super.ending();
+    Ending ending = super.ending();
+    if (ending instanceof Ending.Failed
+        && !onlyReads
+        && attempt.stoppedAtLookUp()
+        && (onlyLoginsFailed || !earlierInDoubt())) {
+      failedLogins.add(code.key(), call().stats());
+    }
+    return ending;
   }
 
   @Override

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Effect {
   private final boolean earlierAttemptInDoubt;
+
+  /** Whether that doubt is only of a client of the action's own: see {@link FailedLogins}. */
+  private final boolean onlyLoginsFailed;
+
   private EffectState state = NONE;
 
   /** Whether this attempt has sent the request before, so that its key may be bound to it. */
@@ -40,7 +44,8 @@ final class Effect {
   /** Why the latest send was not applied, or null. */
   private @Nullable Throwable failure;
 
-  Effect(boolean earlierAttemptInDoubt) {
+  Effect(boolean earlierAttemptInDoubt, boolean onlyLoginsFailed) {
+    this.onlyLoginsFailed = onlyLoginsFailed;
     this.earlierAttemptInDoubt = earlierAttemptInDoubt;
   }
 
@@ -72,7 +77,7 @@ final class Effect {
 
   /** Whether an earlier attempt, or an earlier send of this one, may have been applied. */
   boolean earlierInDoubt() {
-    return earlierAttemptInDoubt || earlierSendInDoubt;
+    return (earlierAttemptInDoubt && !(onlyLoginsFailed && state != NONE)) || earlierSendInDoubt;
   }
 
   /** Whether the service may have let in any send of this attempt. */

@@ -441,8 +441,9 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     }
     if (cause instanceof Refusal refusal) {
       String doubt = doubtOf(refusal);
-      return new Ending.Refused(
-          Failure.shorten(refusal.getMessage()), refusal.isKeyChecked(), doubt);
+      // If it settles a call in doubt, its send was the only one under the key.
+      boolean forEverySend = refusal.isKeyChecked() || (doubt == null && earlierInDoubt());
+      return new Ending.Refused(Failure.shorten(refusal.getMessage()), forEverySend, doubt);
     }
     cutShort = loop.millis() - launchedAt >= wantedMillis;
     boolean overloaded = (timedOut || metOverload()) && !cutShort;
