@@ -21,6 +21,7 @@ import dev.skald.model.wire.Input;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,7 +116,7 @@ public final class Calls implements CallIntake {
   private boolean passesOn;
 
   /** The attempts whose answers go to the halves of a split that is about to be made. */
-  private List<InFlightCall> passedInSplit = List.of();
+  private final Set<InFlightCall> passedInSplit = new HashSet<>();
 
   private AnswersAwaited awaited = new AnswersAwaited();
   private final FailedLogins failedLogins = new FailedLogins();
@@ -147,11 +148,12 @@ public final class Calls implements CallIntake {
     context.beforeSplit(this::spillForSplit);
   }
 
+  /** It runs at the end of each batch from the first that prepares the split. */
   private void spillForSplit() {
     if (passesOnInSplit()) {
       long now = context.loop.millis();
-      passedInSplit = flights.stream().filter(InFlightCall::canBePassedOn).toList();
-      for (InFlightCall flight : passedInSplit) {
+      for (InFlightCall flight : flights.stream().filter(InFlightCall::canBePassedOn).toList()) {
+        passedInSplit.add(flight);
         long began = flight.launched() ? flight.launchedAt() : now;
         long left = Math.max(0, began + flight.timeout() - now) + AnswersOwed.MARGIN_MILLIS;
         flight.calls().spill(flight.slot(), context.passed() + left);
@@ -605,7 +607,10 @@ public final class Calls implements CallIntake {
 
   /** The same, before a split's entry. */
   public AnswersOwed passOnToHalves(int term) {
-    List<InFlightCall> owed = passedInSplit.stream().filter(InFlightCall::launched).toList();
+    List<InFlightCall> owed =
+        flights.stream()
+            .filter(flight -> passedInSplit.contains(flight) && flight.launched())
+            .toList();
     return new AnswersOwed(context, term, List.of(), owed, ended);
   }
 

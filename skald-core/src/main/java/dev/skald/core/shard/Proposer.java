@@ -219,6 +219,7 @@ final class Proposer {
     }
     if (current.splitter().closing()) {
       byte[] split = current.splitter().entry(state);
+      sendOutputs();
       onHandOver.accept(Replica.NOBODY, leader.passAnswersToHalves(term));
       // The lower half gets a speculation of its own when the entry is applied.
       dropSpeculation(node);
