@@ -200,21 +200,23 @@ class PlannedChangesTest {
     gateway.submit(List.of(split), answers -> {});
   }
 
-  @Test
-  void aSplitCutsOffNoSlowAttemptThatBeginsMeanwhile() {
+  @ParameterizedTest
+  @ValueSource(ints = {50, 1})
+  void aSplitCutsOffNoSlowAttemptThatBeginsMeanwhile(int gapMillis) {
     AtomicInteger asked = new AtomicInteger();
     serveDeclines(() -> asked.incrementAndGet() % 8 == 0 ? 4000 : 10);
-    for (int sales = 0; sales < 400; sales++) {
+    int all = gapMillis == 1 ? 2500 : 400;
+    for (int sales = 0; sales < all; sales++) {
       if (sales == 50) {
         orderSplit();
       }
       gateway.submit(List.of(start("s" + sales)), answers -> {});
-      cluster.time().runFor(50);
+      cluster.time().runFor(gapMillis);
     }
 
     assertThat(cluster.topology().shards()).hasSize(2);
-    assertDeclined("s", 400);
-    assertThat(asked).hasValue(400);
+    assertDeclined("s", all);
+    assertThat(asked).hasValue(all);
   }
 
   @Test
