@@ -12,6 +12,7 @@ So neither half repeats it meanwhile, and they need no list of what to wait for.
 
 **What failed.** At first each answer was sent once. `PlannedChangesTest.aSplit` then lost one: the directory moves a half at once, and that answer came between the two groups.
 An answer is now sent five times over four seconds. A copy finds no row, and does nothing.
+The check then still lost 2 of 76 on a busy machine. A shard can commit two batches while it closes, and the second replaced the list of passed attempts with an empty one. A trace showed that second batch in 1 of 6 splits on starved cores. No simulated test brings it about.
 
 **Cost.** If the node dies just after the split, those calls are repeated at their time-out, and not at once. Repeats, and actions that run their own code, are still waited for as before.
 
