@@ -1,0 +1,20 @@
+# A timer's stand-in is still stored if the charge is marked `harmless`, or races a look-up
+
+**Found by** an independent tester, trying the fix for [an earlier stand-in](async-stage-hides-stand-in.md).
+
+**Harm.** The bank charged a sale, and its saga completed with the result "not charged".
+
+**Promise.** The known issue covers only "a timer on a future that the attempt did not give". Here the timer is on a stage that it did give. `docs/promises.md` still assumes that a result comes from its service's answer.
+
+**Trigger.** The action is that of the earlier bug, with one of two changes. Its charge is marked `harmless`, as in the recipes for Stripe, Adyen and PayPal. Or its timer is on a look-up, which `applyToEither` races against the charge.
+
+**Seen** for both in 2 runs of 2, and on 0.6.0 too. With neither change, the saga gets the bank's answer.
+
+**Cause,** read. `AttemptHandle.gaveResult` asks for proof only if `Effect.stands`, which is false of a harmless effect. The manual says only that the mark lets a refusal follow.
+In the race, the stage that timed out is known not to await the effect, so `StageOrigin.mayBeReplacedIn` asks for no proof.
+
+**Siblings.** The rule that a hand-over must follow its effect also asks `stands` (read). In one run each, a stand-in was also stored when a plain look-up won the race, and when a timer fired on a joined stage after the answer had come.
+
+**Test.** `checks/finds/harmless-charge-takes-stand-in`.
+
+**Open.**
