@@ -380,13 +380,15 @@ final class FollowerProgress {
   private void read(long from) {
     state = state.become(State.READING);
     boolean owed = readable > 0;
-    long bytes = owed ? readable : idle ? AppendEncoder.MAX_BYTES : PIECE_BYTES;
+    long wanted = owed ? readable : idle ? AppendEncoder.MAX_BYTES : PIECE_BYTES;
+    int bytes = (int) Math.min(wanted, AppendEncoder.MAX_BYTES);
     context.read(
         from,
-        (int) Math.min(bytes, AppendEncoder.MAX_BYTES),
+        bytes,
         entries -> {
           if (owed) {
-            readable -= sizeOf(entries);
+            // A remainder that short reads never use up would keep every later read that small.
+            readable -= Math.max(bytes, sizeOf(entries));
           } else {
             bookPiece(entries);
           }

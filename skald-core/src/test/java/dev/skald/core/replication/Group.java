@@ -182,7 +182,8 @@ final class Group {
     return (micros - from) / 1000;
   }
 
-  private boolean runUntil(long millis, BooleanSupplier condition) {
+  /** Says whether {@code condition} came to hold in time. */
+  boolean runUntil(long millis, BooleanSupplier condition) {
     long end = micros + millis * 1000;
     while (!condition.getAsBoolean()) {
       if (events.isEmpty() || events.element().at() > end) {

@@ -1,7 +1,10 @@
 package dev.skald.core.replication;
 
+import dev.skald.core.port.Position;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 
 /** Random faults and proposals for one group, followed by calm in which it must recover. */
 final class Storm {
@@ -59,13 +62,34 @@ final class Storm {
     group.badLuck = 0;
     mend();
     group.pass(5000);
-    // A larger group commits more, and a checkpoint at every entry may allow only 80 a second.
-    group.await(size > 3 && group.checkpointEvery == 1 ? 30_000 : 15_000, group::level);
+    awaitLevel();
     group.pass(1000);
     group.commit(3, 8);
     group.await(1000, group::level);
     group.await(15_000, () -> group.runs().stream().allMatch(run -> run.store.openTransfers == 0));
     return group;
+  }
+
+  /**
+   * Every group has 15 s. A slow disk that must save a checkpoint at every entry applies only 80 a
+   * second, and nothing that a replica does can hurry it. It may go on for as long as it never
+   * rests.
+   */
+  private void awaitLevel() {
+    boolean level = group.runUntil(15_000, group::level);
+    while (!level && group.checkpointEvery == 1) {
+      Map<Run, Position> behind =
+          group.runs().stream()
+              .filter(run -> run.applied.index() < group.committed())
+              .collect(Collectors.toMap(run -> run, run -> run.store.position()));
+      level = group.runUntil(300, group::level);
+      if (behind.isEmpty()
+          || behind.keySet().stream()
+              .anyMatch(run -> behind.get(run).equals(run.store.position()))) {
+        break;
+      }
+    }
+    group.await(0, group::level);
   }
 
   private void propose() {
