@@ -69,6 +69,11 @@ final class ElectionTimer {
     deadline = context.now() + timeout + random(timeout);
   }
 
+  /** The disk may have used up the election's time, and the answer has yet to come. */
+  void voteLeft() {
+    deadline = Math.max(deadline, context.now() + FIRST_ELECTION);
+  }
+
   /** Lets a peer go first, and says so, but once a term: it may be unable to hear the answers. */
   boolean grantedPreVote(int term) {
     if (term <= yieldedInTerm) {

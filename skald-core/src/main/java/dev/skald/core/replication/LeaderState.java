@@ -69,14 +69,15 @@ final class LeaderState implements Role {
 
   private long proposedSinceTick;
 
-  /** The entry that left a member out, while no other follows it. */
-  private long exclusionIndex;
+  /** When it was last seen not to be behind followers that could do without it. */
+  private long keptUpAt;
 
   LeaderState(ReplicaContext context, int term, RaftLog log) {
     this.context = context;
     this.term = term;
     this.log = log;
     firstIndex = log.last().index();
+    keptUpAt = context.now();
     encoder = new AppendEncoder(context, term, log, this::allInSync);
     needed = context.spec.quorum() - 1;
     prompt = new boolean[context.peers.size()];
@@ -218,6 +219,18 @@ final class LeaderState implements Role {
     all().forEach(FollowerProgress::heartbeat);
   }
 
+  /**
+   * A change of who is left out has committed, and followers act on it only once they know that.
+   * The commit index reaches their disks only with a later entry, and a restart will need it.
+   */
+  void setChanged() {
+    if (!log.inSync.provenOut().isEmpty() && mayChangeSet()) {
+      log.append(term, Bytes.EMPTY);
+      flush();
+    }
+    broadcastHeartbeat();
+  }
+
   /** Sends what is due. */
   void flush() {
     if (waiting()) {
@@ -314,7 +327,6 @@ final class LeaderState implements Role {
         && mayChangeSet()) {
       LOG.info("Shard {}: n{} is silent, and is left out.", context.spec.id(), follower.peer + 1);
       log.append(term, log.inSync.entry(follower.peer, true));
-      exclusionIndex = log.last().index();
     }
   }
 
@@ -333,10 +345,6 @@ final class LeaderState implements Role {
     timeoutNowSent = false;
     followers.forEach(each -> each.latency().setDistance(context.distanceMillis(each.peer)));
     followers.forEach(this::review);
-    if (exclusionIndex == log.last().index() && mayChangeSet()) {
-      // The commit index reaches the disks only with a later entry, and a restart will need it.
-      log.append(term, Bytes.EMPTY);
-    }
     all().forEach(follower -> follower.tick(proposedSinceTick));
     proposedSinceTick = 0;
   }
@@ -381,13 +389,28 @@ final class LeaderState implements Role {
     if (followers.stream().anyMatch(FollowerProgress::starved)) {
       return "it can't read an entry that a follower needs";
     }
-    // When every disk stalls at once, a change of leader would only add to the delay.
-    long synced = log.gate.durableIndex();
-    boolean outrun = count(follower -> follower.match() > synced) >= Math.max(1, needed);
-    if (log.gate.waitedMillis() >= (outrun ? Timing.SLOW_SYNC : Timing.STUCK_SYNC)) {
+    if (log.gate.waitedMillis() >= Timing.STUCK_SYNC || holdsOthersUp()) {
       return "its log is not syncing";
     }
     return context.log.trouble();
+  }
+
+  /**
+   * Whether the others would be quicker without it. If they need its disk too, or theirs stall as
+   * well, an election only adds to the delay. Until its term has opened, a change loses no work.
+   */
+  private boolean holdsOthersUp() {
+    long synced = log.gate.durableIndex();
+    if (count(this::couldVote) <= needed || count(each -> each.match() > synced) < needed) {
+      keptUpAt = context.now();
+      return false;
+    }
+    return log.gate.waitedMillis() >= Timing.SLOW_SYNC
+        || (synced < firstIndex && context.now() - keptUpAt >= Timing.TRANSFER);
+  }
+
+  private boolean couldVote(FollowerProgress follower) {
+    return inTouch(follower) || (counts(follower) && follower.contact.answersTheOther());
   }
 
   private boolean inTouch(FollowerProgress follower) {

@@ -64,7 +64,7 @@ final class Notifier {
       if (leading != null
           && leading.equals(raft.leaderState())
           && Exclusion.isIn(entry.payload())) {
-        leading.broadcastHeartbeat(); // Followers act on it only once they know it has committed.
+        leading.setChanged();
       }
     } else if (leading != null && leadingTerm != term && raft.log.applied() >= leading.firstIndex) {
       leadingTerm = term;

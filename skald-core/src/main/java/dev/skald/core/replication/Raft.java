@@ -51,6 +51,9 @@ final class Raft {
   /** Its latest spell as a follower, which may be the present one. */
   private @Nullable FollowerState followed;
 
+  /** The write of its last vote, until that is synced or it follows a leader, or else 0. */
+  private long voteMark;
+
   /** The last term that it has led, or 0. */
   private int ledTerm;
 
@@ -112,6 +115,10 @@ final class Raft {
   void advance() {
     log.gate.advance();
     guard.synced(log.gate.synced());
+    if (voteMark != 0 && voteMark <= context.log.synced()) {
+      voteMark = 0;
+      timer.voteLeft();
+    }
     if (role instanceof LeaderState leading) {
       leading.advance();
     }
@@ -136,7 +143,7 @@ final class Raft {
   }
 
   void campaignIfDue() {
-    if (!leads() && timer.expired()) {
+    if (!leads() && voteMark == 0 && timer.expired()) {
       becomeUnattached(term());
       if (electable()) {
         becomePreCandidate();
@@ -286,8 +293,7 @@ final class Raft {
         becomeUnattached(term());
       }
     } else if (granted) {
-      log.saveTerm(term(), from);
-      timer.electionBegan();
+      vote(term(), from);
     }
     log.gate.send(from, new Vote(granted ? request.term() : term(), request.preVote(), granted));
     boolean passive = role == UNATTACHED || role instanceof FollowerState;
@@ -349,6 +355,20 @@ final class Raft {
     }
   }
 
+  /**
+   * {@code peer} has restarted, and has been answered. It may clear its log on this replica's proof
+   * that a member is out, and would need that proof again after another start. So if it led, no
+   * late entry of its own may take that member back.
+   */
+  void onProbe(int peer) {
+    if (role instanceof LeaderState leading) {
+      leading.progress(peer).restarted();
+    } else if (!log.inSync.provenOut().isEmpty()) {
+      onSteppedDown(peer, new SteppedDown(term()));
+    }
+    suspect(peer);
+  }
+
   void onSeek(int from, Seek seek) {
     if (seek.member() == context.node) {
       if (guard.caughtUp() && context.log.trouble() == null) {
@@ -402,6 +422,7 @@ final class Raft {
     becomeUnattached(newTerm);
     FollowerState following = new FollowerState(newTerm, leader);
     become(following);
+    voteMark = 0;
     followed = following;
     return following;
   }
@@ -418,9 +439,15 @@ final class Raft {
 
   private void becomeCandidate(boolean sticky) {
     become(CANDIDATE);
-    log.saveTerm(term() + 1, context.node);
-    timer.electionBegan();
+    vote(term() + 1, context.node);
     askForVotes(new RequestVote(term(), log.last(), false, sticky));
+  }
+
+  /** Nobody hears of a vote until it is synced, so the election's time counts from then. */
+  private void vote(int term, int candidate) {
+    log.saveTerm(term, candidate);
+    voteMark = context.log.written();
+    timer.electionBegan();
   }
 
   private void askForVotes(RequestVote request) {

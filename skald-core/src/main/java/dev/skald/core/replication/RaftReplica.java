@@ -150,10 +150,11 @@ public final class RaftReplica implements Replica {
       takeDetour(node, detour);
     } else if (message instanceof Probe probe) {
       startup.answer(node, via, probe, raft);
-      ifLeading(leading -> leading.progress(node).restarted());
-      suspect(node); // A leader that probes has restarted.
-      if (newGroup() && raft != null && raft.leader() == NOBODY) {
-        raft.campaignSoon(); // The peer has only now started, and missed any earlier request.
+      if (raft != null) {
+        raft.onProbe(node);
+        if (newGroup() && raft.leader() == NOBODY) {
+          raft.campaignSoon(); // The peer has only now started, and missed any earlier request.
+        }
       }
     } else if (message instanceof Report report) {
       startup.take(node, via, report, raft);

@@ -23,7 +23,7 @@ final class Timing {
   /** A member that lacks what was committed this long ago is behind. */
   static final long KEEPING_UP = 1000;
 
-  /** How long a hand-over may take before the leader simply steps down. */
+  /** How long a hand-over, or a new leader's first sync, may hold the group up. */
   static final long TRANSFER = 300;
 
   /** A sync this late bars standing, and makes a leader yield to a follower that is ahead. */

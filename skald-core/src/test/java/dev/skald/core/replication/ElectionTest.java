@@ -10,6 +10,8 @@ import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are virtual. */
 class ElectionTest {
@@ -139,6 +141,64 @@ class ElectionTest {
     group.runs().forEach(run -> run.machine.diskStuck = false);
     group.commit(1, 8);
     assertThat(group.run(0).leadingTerm).isEqualTo(2);
+  }
+
+  @Test
+  void aLeaderWhoseDiskStallsStaysIfTheOthersNeedThatDisk() {
+    Group group = Group.started(1);
+    group.kill(2);
+    group.machine(0).diskStuck = true;
+    long before = group.committed();
+    group.run(0).propose(8);
+    group.pass(3000);
+    group.machine(0).diskStuck = false;
+
+    group.await(20, () -> group.committed() > before);
+    assertThat(group.run(0).leadingTerm).isEqualTo(2);
+  }
+
+  @Test
+  void itYieldsIfOnlyItsLinkToTheThirdIsCut() {
+    Group group = Group.started(1);
+    group.cut[0][2] = group.cut[2][0] = true;
+    group.pass(3000);
+    group.machine(0).diskStuck = true;
+    group.run(0).propose(8);
+
+    group.await(2000, () -> group.run(1).leads() || group.run(2).leads());
+  }
+
+  /** A disk stalls at each moment of the election. Of five, the other three are enough. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aStalledDiskThatIsNotNeededLeavesATakeoverWithinTwoSeconds(int stalled) {
+    for (int at = 700; at < 1100; at += 5) {
+      Group group = Group.started(5, at);
+      group.runs().forEach(run -> run.machine.diskMicros = 30_000);
+      group.kill(0);
+      group.after(at, () -> group.machine(stalled).diskStuck = true);
+
+      group.await(2000, () -> group.leader() != null);
+    }
+  }
+
+  /** Of three, nothing can commit without it. The takeover ends as soon as the stall does. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aStalledDiskThatIsNeededCostsNoFurtherElection(int stalled) {
+    for (int at = 700; at < 1000; at += 5) {
+      for (int millis : List.of(500, 1200, 3000)) {
+        Group group = Group.started(at);
+        group.runs().forEach(run -> run.machine.diskMicros = 10_000);
+        group.kill(0);
+        group.pass(at);
+        group.machine(stalled).diskStuck = true;
+        group.pass(millis);
+        group.machine(stalled).diskStuck = false;
+
+        group.await(150, () -> group.leader() != null);
+      }
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.core.replication.RaftMessage.AppendEntries;
 import dev.skald.core.replication.RaftMessage.Report;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,22 @@ class ExclusionTest {
     group.await(300, group::level);
   }
 
+  @Test
+  void andThoughALaterLeaderCommittedTheExclusion() {
+    group.kill(2);
+    long before = group.run(0).log.lastIndex();
+    group.await(3000, () -> group.run(1).log.lastIndex() > before);
+    group.run(0).replica.stepDown();
+    group.await(2000, () -> group.run(1).leads());
+    group.pass(1000);
+
+    group.kill(0);
+    group.kill(1);
+    group.start(0);
+    group.start(1);
+    group.await(1000, group::level);
+  }
+
   @ParameterizedTest
   @CsvSource({"0,true", "0,false", "1,true", "1,false"})
   void bothSurvivorsMayRestartAtOnceThoughOneDiskIsOldOrEmpty(int spoilt, boolean empty) {
@@ -88,6 +105,38 @@ class ExclusionTest {
     group.restart(0, old);
     group.pass(5000);
     assertThat(group.run(0).replica.describe()).isEqualTo("waiting to hear from [n3]");
+  }
+
+  @Test
+  void twoClearedLogsHealThoughALateEntryWouldTakeOneOfThemBack() {
+    group.kill(2);
+    group.machine(2).loseLog();
+    group.lose = packet -> packet.to() == 2 && packet.message() instanceof AppendEntries;
+    group.start(2);
+    group.pass(3000);
+    assertThat(group.run(1).replica.describe()).contains("n3 left out");
+
+    // The leader logs the return, and loses its own log before that entry has arrived.
+    List<Group.Packet> late = new ArrayList<>();
+    group.lose = packet -> packet.from() == 0 && packet.to() == 1 && late.add(packet);
+    long before = group.run(0).log.lastIndex();
+    group.await(500, () -> group.run(0).log.lastIndex() > before);
+    group.pass(50);
+    group.kill(0);
+    group.kill(2);
+    group.machine(0).loseLog();
+    group.machine(2).loseLog();
+    group.lose = packet -> packet.message() instanceof RaftMessage.RequestVote;
+    group.start(0);
+    group.await(500, () -> group.machine(0).missing == null);
+    late.forEach(group::deliver);
+    group.pass(50);
+
+    group.kill(0);
+    group.lose = packet -> false;
+    group.start(0);
+    group.start(2);
+    group.await(5000, group::level);
   }
 
   @Test
