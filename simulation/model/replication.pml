@@ -54,6 +54,7 @@
 #define NO_RESIGNATION 38   /* A leader that finds that it has stood still goes on leading. */
 #define NO_WITHDRAWAL 39    /* Elected again, it keeps the entries that it did not commit. */
 #define WITHDRAW_ANY 40     /* Any new leader withdraws what it does not know to be committed. */
+#define STANDS_IN 41        /* A member that is out comes back by either peer, without the other. */
 hidden byte FLAW;
 
 /* Bounds: the entries in a log, and the elections and restarts in a run. */
@@ -152,7 +153,8 @@ inline findExcluded(n) {
        changedAt = i;
        out = kindOf(r[n].entry[i]) % 4;
        if
-       :: kindOf(r[n].entry[i]) >= IN && (i <= r[n].commit || FLAW == EARLY_RETURN) -> out = NOBODY
+       :: kindOf(r[n].entry[i]) >= IN && (i <= r[n].commit || FLAW == EARLY_RETURN || FLAW == STANDS_IN) ->
+          out = NOBODY
        :: else
        fi
     :: else
@@ -288,7 +290,8 @@ inline takeReport(n, p) {
   k = proves(n, n, p);
   findExcluded(p);
   if
-  :: FLAW == ONE_REPORT || proves(p, n, p) ->
+  :: FLAW == ONE_REPORT || proves(p, n, p) ||
+     (FLAW == STANDS_IN && out == n && changedAt <= r[p].commit) ->
      r[n].heard = bothPeers(n);
      r[n].bar = position(p)
   :: else ->
@@ -739,7 +742,8 @@ end_:
 #endif
 
 #ifdef EXCLUSION
-  :: d_step { n == 0 -> checkExclusion() }
+  /* STANDS_IN must be caught losing a commit, and not just breaking the argument. */
+  :: d_step { n == 0 && FLAW != STANDS_IN -> checkExclusion() }
 #endif
   od
 }

@@ -16,6 +16,7 @@ import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.storage.SimStorage;
+import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -341,6 +342,20 @@ class HealthTest {
                     () -> cluster.nodes().stream().filter(Node::up).allMatch(Node::saysWhole),
                     10_000))
         .isTrue();
+  }
+
+  @Test
+  void norShouldItHoldUpThat() {
+    Layout layout = new Layout(9, 1, 9, FIVE_NODES.settings());
+    Cluster cluster = World.found(layout, 1, 0, app -> app, null).cluster();
+    cluster.node(4).losePower();
+
+    cluster.time().runFor(30_000);
+
+    OpenBug.expect(
+        "A new shard waits for all three of its founders",
+        () -> assertThat(cluster.leaders()).hasSize(9),
+        () -> assertThat(cluster.leaders()).hasSizeGreaterThanOrEqualTo(6));
   }
 
   private static boolean allSayHealthy(Stage stage) {
