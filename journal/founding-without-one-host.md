@@ -21,3 +21,7 @@ Its two partners still wait for it, and so do their three shards. We looked for 
 | The operator runs `assume-lost` | It exists, and `HealthTest` shows that it works at a founding. |
 
 So a bad machine costs its trio's keys, which is 0.5% among 600, until it is started or given up. If it is one of the directory's three, nothing can be rebuilt or confirmed until then.
+
+The first row is a proof for any cluster of three, and for the directory's trio: A and C hold the same bytes as if B had been the bad host all along. For other trios the wait is a bug, and `HealthTest.norShouldItHoldUpThat` shows it.
+The simplest design that we have found has each founder register with the directory before it first answers a probe. A peer that asks the directory after its own start, and is told that the third has never registered, can then count it as empty.
+That puts the directory in the way of every founding, to spare an operator one command on a cluster that has no data yet, so it was not built either.

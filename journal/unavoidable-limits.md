@@ -59,7 +59,23 @@ Skald is sent the same calls. The first is a repeat, and the second is new work 
 Every file is the same. The first needs a recovery, and the second is a restart, which must need no operator. The same holds for a majority alone, such as a node that
 `assume-lost` gave up beside an old disk, if neither has the `knownHistory` that the command wrote: they look like two nodes whose third has died.
 
-**What would shrink it:** a witness outside the disks, such as a counter in a bucket. Every start would then depend on that.
+Two disks of five can do it too, though five bear two bad disks:
+
+1. A group of three leaves a member out, and the other two disks are copied. The group takes the member back, and grows to five. The copies are put back, and their nodes are cut off from the rest.
+2. The same group leaves a member out, and its two other nodes restart, cut off from the rest.
+
+The second must serve, as it does in a cluster of three with a dead node. Whatever the group wrote as it grew, the copies were made before it. `UnnoticedOldDisksTest` shows this case and the last.
+
+Only something that does not go back with the folder can tell. We weighed each such thing:
+
+| witness | why it is no fix |
+| --- | --- |
+| The files' inode numbers and change times | A snapshot keeps them. `cp -a` changes them, but just as it does when a folder moves to a new disk, which must need no recovery. |
+| A count of starts elsewhere on the host | A machine's snapshot takes it along, and a container or a new host has none. It would catch some cases, so its silence would prove nothing. |
+| `knownNodes` and `knownHistory` in `node.toml` | They are used, but change only when nodes are added or given up. |
+| The clock | It shows a long stop in both histories. |
+| Clients | One that had seen the lost time could say so, but calls repeat before any client asks. |
+| A counter in a bucket | It works. But a cluster need have no bucket, and no node could start while that was out of reach. |
 
 ## A copy that is made of different stops
 

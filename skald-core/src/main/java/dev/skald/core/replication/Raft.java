@@ -358,12 +358,13 @@ final class Raft {
   /**
    * {@code peer} has restarted, and has been answered. It may clear its log on this replica's proof
    * that a member is out, and would need that proof again after another start. So if it led, no
-   * late entry of its own may take that member back.
+   * late entry of its own may take that member back. The probe may be the late one, so this is only
+   * for a group of three, whose leader then lacks a quorum and is replaced.
    */
   void onProbe(int peer) {
     if (role instanceof LeaderState leading) {
       leading.progress(peer).restarted();
-    } else if (!log.inSync.provenOut().isEmpty()) {
+    } else if (!guard.asksInRounds() && !log.inSync.provenOut().isEmpty()) {
       onSteppedDown(peer, new SteppedDown(term()));
     }
     suspect(peer);

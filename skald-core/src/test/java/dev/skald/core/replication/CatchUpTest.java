@@ -16,6 +16,22 @@ class CatchUpTest {
   private final Group group = Group.started(1);
 
   @Test
+  void aLogThatEndsItsReadsEarlyIsStillReadInLargePieces() {
+    Group trio = Group.started(1);
+    trio.entryOverhead = 100_000;
+    trio.kill(2);
+    trio.commit(2000, 8);
+    trio.machine(0).diskMicros = 20_000;
+    trio.start(2);
+    for (int i = 0; i < 20; i++) {
+      trio.run(0).propose(1000);
+      trio.pass(50);
+    }
+
+    trio.await(15_000, trio::level);
+  }
+
+  @Test
   void servesALaggingFollowerFromTheDisk() {
     group.isolate(2);
     group.commit(10_000, 1000);
