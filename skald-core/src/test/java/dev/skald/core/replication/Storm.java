@@ -83,9 +83,7 @@ final class Storm {
               .filter(run -> run.applied.index() < group.committed())
               .collect(Collectors.toMap(run -> run, run -> run.store.position()));
       level = group.runUntil(300, group::level);
-      if (behind.isEmpty()
-          || behind.keySet().stream()
-              .anyMatch(run -> behind.get(run).equals(run.store.position()))) {
+      if (behind.keySet().stream().allMatch(run -> behind.get(run).equals(run.store.position()))) {
         break;
       }
     }
