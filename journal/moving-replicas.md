@@ -23,7 +23,7 @@ answered with the receiver's map. To replace C with D, keeping A and B:
    generation, the **run** of each of the three (a random number, drawn when the replica was opened), and a **floor**,
    10,000 terms above the present one. The old group proposes, applies and reports as committed nothing after it.
 3. Each old member that has applied it calls the roll of A, B and D, and **announces** the generation once all three have
-   synced and applied it too, or after 400 ms if two have. Nothing else ever reveals it. When D is one of only two, D makes
+   synced and applied it too, or after 400 ms if two have and [still answer](bugs/move-announced-on-dead-holder.md). Nothing else ever reveals it. When D is one of only two, D makes
    the announcement, after saving its map.
 4. A node that hears of it, from anyone, **saves its map first**. Then A, B and D start a replica of the new generation on
    the log they have, and C deletes its data. One that has the last batch, and finds its own run there, is a **founder**: it

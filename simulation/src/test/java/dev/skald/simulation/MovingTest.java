@@ -168,6 +168,25 @@ class MovingTest {
         });
   }
 
+  @Test
+  void aLeaderThatDiesBeforeTheNewcomerHasTheLastBatchIsReplacedFirst() {
+    play(
+        stage -> {
+          stage.append("t", 1, 3);
+          Network.Trap trap = keepLastBatchFrom(stage, 3);
+          order(stage, List.of(0, 1, 3));
+          stage.await(() -> !trap.caught().isEmpty());
+          stage.time.runFor(120); // The follower has heard that the leader holds it.
+          stage.cluster.node(0).losePower();
+          trap.open();
+
+          Request call = stage.client.call("tape", "t", new Tape.Append(4, false, Flaw.NONE, ""));
+          assertThat(stage.cluster.ask(stage.cluster.node(1), call).status()).isEqualTo(200);
+          stage.cluster.node(0).start();
+          stage.finish();
+        });
+  }
+
   /** The leader stays, or leaves. The victim is any of the four, at each moment of the change. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})

@@ -32,6 +32,12 @@ public final class Reconfiguration {
   /** How long the other members are waited for. One that is left behind starts under the guard. */
   private static final long TIMEOUT_MILLIS = 400;
 
+  /**
+   * A group that rests on a silent holder can't serve. So for this long, the old group may instead
+   * replace its leader, and bring the other members level.
+   */
+  private static final long SILENT_HOLDER_MILLIS = 3000;
+
   private static final long INVITATION_MILLIS = 100;
 
   private final Environment env;
@@ -46,7 +52,9 @@ public final class Reconfiguration {
   private final long incarnation;
 
   private final Map<Integer, Long> incarnations = new HashMap<>();
-  private final Set<Integer> holders = new HashSet<>();
+
+  /** When each member of the next group last said that it holds the last batch. */
+  private final Map<Integer, Long> holders = new HashMap<>();
 
   /** Who has polled this replica, and is answered once the log is synced. */
   private final Set<Integer> openRequests = new HashSet<>();
@@ -180,7 +188,7 @@ public final class Reconfiguration {
     } else if (kind == Frames.Kind.MOVE_STATUS) {
       incarnations.put(node, frame.i64());
       if (frame.bool()) {
-        holders.add(node);
+        holders.put(node, loop.millis());
       }
     } else if (!frame.bool()) {
       openRequests.add(node);
@@ -200,9 +208,9 @@ public final class Reconfiguration {
     }
     if (next != null && !announced && group.isOn(env.node())) {
       if (synced()) {
-        holders.add(env.node());
+        holders.put(env.node(), loop.millis());
       }
-      if (holders.containsAll(next.spec().nodes())) {
+      if (holders.keySet().containsAll(next.spec().nodes())) {
         announce(next.spec());
       }
     }
@@ -217,7 +225,7 @@ public final class Reconfiguration {
       setLearners(moved.nodes());
     }
     poll(moved.nodes());
-    List<Integer> held = moved.nodes().stream().filter(holders::contains).toList();
+    List<Integer> held = moved.nodes().stream().filter(this::countsAsHolder).toList();
     long members = held.stream().filter(group::isOn).count();
     // A newcomer that announces can vouch only for itself, as another may yet delete its copy.
     boolean enough =
@@ -230,6 +238,13 @@ public final class Reconfiguration {
       byte[] goAhead = start(Frames.Kind.MOVE_POLL).bool(true).toBytes();
       held.stream().filter(node -> !group.isOn(node)).forEach(node -> loop.send(node, goAhead));
     }
+  }
+
+  private boolean countsAsHolder(int node) {
+    Long heardAt = holders.get(node);
+    long now = loop.millis();
+    return heardAt != null
+        && (now - heardAt < TIMEOUT_MILLIS / 2 || now - endedAt >= SILENT_HOLDER_MILLIS);
   }
 
   private void announce(ShardSpec moved) {
