@@ -30,5 +30,5 @@ No timer can give up on a stage that is complete, so that run's outcome is taken
 
 **Left.** Blocking effects, and requests that follow a wait in the second run too. `CallOutcomesTest` has an expected failure for each kind of outcome.
 
-**Tests.** `CallOutcomesTest.aTimerOnTheActionsOwnFutureGivesNoResultEither`, `aChainThroughTheActionsOwnFuturesHandsOverWithOneRequest` and the four after it. Half of `TillLoad`'s sales now go on from a stage of their own.
+**Tests.** `CallOutcomesTest.aTimerOnTheActionsOwnFutureGivesNoResultEither`, `aChainThroughTheActionsOwnFuturesHandsOverWithOneRequest` and the four after it. The check of this name has real timers, on and off the loop. Half of `TillLoad`'s sales now go on from a stage of their own.
 Three older tests hold a real thread inside their action's first attempt. They now do so in its first run, since they would otherwise wait for themselves.
