@@ -4,15 +4,27 @@
 
 **Cause.** A recovery stops sagas' time-outs, but not the schedules that stand in for them.
 
-**Open.** One fix was built (fb9d1a80c) and reverted, because it [held back schedules that repeats needed](held-schedule-refuses-repeats.md). The next should hold only a schedule that an open step itself had set, which needs the schedule's row to name that step.
+**Fix.** From format 7, a one-off schedule names the step that set it. After a restore it waits while that step can still be undone, for as long as sagas' time is stopped and two minutes more. It is listed meanwhile, and later schedules pass it. Nothing is inferred from what its handler does.
 
-**What was tried.** While it does, and for a minute after, a firing in doubt waits if it cancels a saga, or if its object has a step that may still be undone. It is listed meanwhile, and goes on once those sagas have ended. Two kinds do not wait, since the saga may need them: one that gives a signal, and one that is owed to a turn which sets it again.
+The backup can't show whether the lost cluster confirmed the hold, or let it expire and sold the seat again. So holding it would have the second buyer's repeat refused, which is the same bug for another saga. A step in doubt that such an object refuses is therefore handed back to its saga, and tried again until the schedule has fired or been cancelled. Both histories then end as they did.
 
-**Wrong guess.** I first had owed firings wait too, and let an undo move them as it may a deletion. `HeldTurnsTest#throughARestore` showed a dropped firing.
+That needs the second saga to outlast the schedule. Sagas had between no time and five minutes after `end-recovery`, by when their deadline had last been put off. They now have the full five.
+
+**Cost.** About 14 bytes on such a schedule. An abandoned hold lasts until two minutes after the recovery. A saga's later step that reads the object sees it as if the schedule were late.
+
+**Left.** These still fire: a recurring schedule, one that an event or format 6 set, one whose saga has passed its point of no return, one that a turn sets again, and any after `assume-lost`, where other shards' sagas do time out. A refused command is not tried again.
+
+## The first fix
+
+It (fb9d1a80c) held any firing that cancelled a saga, or whose object had an open step. It was reverted, because it [held back schedules that repeats needed](held-schedule-refuses-repeats.md).
+
+**Wrong guess.** Owed firings first waited too, and an undo could move them as it may a deletion. `HeldTurnsTest#throughARestore` showed a dropped firing.
 
 | rejected | why |
 | --- | --- |
 | Hold every schedule until the recovery ends | Bills would be listed only after the step that settles them, and `assume-lost` would stop all of a shard's reminders. |
 | Hold these until `end-recovery --all` | A step's key does not say whether its saga is in doubt, so new sagas would starve a busy object's schedules. |
 
-**Test.** `RestoredHoldsTest` expects the failure.
+| Have each held schedule ask its saga whether it still waits | Exact, but it takes two new messages and the saga's id in the row, to improve only on an operator who ends the recovery before settling the list. |
+
+**Test.** `RestoredHoldsTest`, which also expects the failure for a recurring sweep. In the seeds, each toll's step sets such a schedule.

@@ -104,6 +104,7 @@ public final class Toll {
       record Take(Fare fare) implements StepWithResult<Booth, Fare> {
         @Override
         public Reply<Booth, Fare> apply(Booth booth, Turn<Booth> turn) {
+          turn.schedule("taken-" + booth.taken, turn.now().plus(BILLED_AFTER), new Count());
           return turn.reply(new Booth(booth.taken + fare.total()), fare);
         }
 
@@ -142,6 +143,14 @@ public final class Toll {
       record Signalled() implements Callback<Booth, Void> {
         @Override
         public Booth apply(Booth booth, Outcome<Void> outcome, Turn<Booth> turn) {
+          return booth;
+        }
+      }
+
+      /** A step sets it, so a restore holds it. It must leave nothing stalled. */
+      record Count() implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
           return booth;
         }
       }
@@ -224,6 +233,7 @@ public final class Toll {
       record Take(Fare fare) implements StepWithResult<Booth, Fare> {
         @Override
         public Reply<Booth, Fare> apply(Booth booth, Turn<Booth> turn) {
+          turn.schedule("taken-" + booth.taken, turn.now().plus(BILLED_AFTER), new Count());
           return turn.reply(new Booth(booth.taken + fare.total()), Fare.of(fare.total()));
         }
 
@@ -262,6 +272,14 @@ public final class Toll {
       record Signalled() implements Callback<Booth, Void> {
         @Override
         public Booth apply(Booth booth, Outcome<Void> outcome, Turn<Booth> turn) {
+          return booth;
+        }
+      }
+
+      /** A step sets it, so a restore holds it. It must leave nothing stalled. */
+      record Count() implements Event<Booth> {
+        @Override
+        public Booth apply(Booth booth, Turn<Booth> turn) {
           return booth;
         }
       }

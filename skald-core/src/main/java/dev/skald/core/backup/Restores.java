@@ -62,6 +62,9 @@ public final class Restores {
   /** How long a saga has to catch up once its calls may go, whatever its deadline. */
   public static final long GRACE_MILLIS = 300_000;
 
+  /** The same for its steps' schedules. It is shorter, since a saga may need one to fire. */
+  private static final long SCHEDULES_GRACE_MILLIS = 120_000;
+
   /**
    * @param since a time up to which nothing was lost
    * @param namesKept whether the shard had the secret that turns names into keys
@@ -400,7 +403,23 @@ public final class Restores {
     if (holdsCalls() || awaitsOperator) {
       return now + GRACE_MILLIS;
     }
-    return startedAt <= state.releasedAt && doubts(epoch) ? state.releasedAt + GRACE_MILLIS : 0;
+    long heldUntil = doubts(epoch) ? heldUntil(epoch) : NOT_YET;
+    return startedAt <= heldUntil && heldUntil != NOT_YET ? heldUntil + GRACE_MILLIS : 0;
+  }
+
+  /** When the time of sagas of that epoch, which is in doubt, began to run again. */
+  private long heldUntil(int epoch) {
+    return Math.max(state.releasedAt, holds(epoch) ? state.losses.getLast().endedAt : 0);
+  }
+
+  /**
+   * Whether an open step's schedule must wait, if its firing has that epoch. After a loss of only
+   * some shards it need not, since the time of other shards' sagas runs on.
+   */
+  public boolean holdsSchedulesOfSteps(int epoch, long now) {
+    return doubts(epoch)
+        && state.losses.getLast().number == lastRestore()
+        && now - SCHEDULES_GRACE_MILLIS < heldUntil(epoch);
   }
 
   private void save(State next) {

@@ -15,6 +15,7 @@ import dev.skald.api.Turn;
 import dev.skald.core.backup.Restores;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.ReplyTo;
+import dev.skald.core.channel.StepKey;
 import dev.skald.core.context.TurnContext;
 import dev.skald.core.object.schedule.Occurrences;
 import dev.skald.core.object.schedule.Schedule;
@@ -37,6 +38,7 @@ import dev.skald.model.json.Codec;
 import dev.skald.model.value.UnknownFields;
 import dev.skald.model.value.UnreadableException;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +78,7 @@ final class BufferedTurn implements Turn<Object> {
   private boolean deletes;
   private boolean storesResult;
   private boolean isUndo;
+  private @Nullable StepKey undoableStep;
   private boolean isQuery;
   private boolean holdsUpDeploy;
   private @Nullable TurnEntries entries;
@@ -164,6 +167,11 @@ final class BufferedTurn implements Turn<Object> {
   /** Marks the turn as a query, which may answer from the part of a value that this build reads. */
   void answersQuery() {
     isQuery = true;
+  }
+
+  /** Marks the turn as the step with that key, which its saga may yet undo. */
+  void mayBeUndone(StepKey step) {
+    undoableStep = step;
   }
 
   /** Marks the turn as a saga's step, whose result must be fit to read back. */
@@ -268,6 +276,9 @@ final class BufferedTurn implements Turn<Object> {
   @Nullable Schedule replacing(@Nullable Schedule stored, TurnEffect.SetSchedule set) {
     Recurrence recurrence = set.recurrence();
     Schedule given = set.schedule();
+    if (undoableStep != null && given != null && recurrence == null) {
+      return context.rows.writes(Format.V7) ? given.setBy(undoableStep) : given;
+    }
     if (!isFiring()
         || given == null
         || recurrence == null

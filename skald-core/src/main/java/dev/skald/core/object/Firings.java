@@ -40,7 +40,9 @@ final class Firings {
     AHEAD,
     /** In place of one of those. It can't pass that on, or a chain would fill the stack. */
     LENT,
-    OUTSIDE
+    OUTSIDE,
+    /** Outside too, for a turn that would replace it. */
+    OWED
   }
 
   /** What has come of running a schedule's handler. */
@@ -170,6 +172,10 @@ final class Firings {
       return;
     }
     Due due = new Due(timer, schedule);
+    if (place != Place.OWED && order.isHeld(due)) {
+      stall(due, new Result.Stalled(Failure.notNow(HeldSchedules.SCHEDULE_WAITS), Stall.HELD));
+      return;
+    }
     Due first = order.firstToFire(object, due);
     CodeName code = due.code();
     if ((first == null || !first.timer().equals(timer))
@@ -205,7 +211,7 @@ final class Firings {
    * replace another that is owed, it gives that one instead.
    */
   @Nullable Due fireNow(ObjectRow object, Due due) throws Failure {
-    return switch (runTurn(object, due, Place.OUTSIDE)) {
+    return switch (runTurn(object, due, Place.OWED)) {
       case Result.Over over -> null;
       case Result.Replaces(Due owed) -> owed;
       case Result.Stalled stalled -> {
@@ -222,7 +228,7 @@ final class Firings {
   void fireIfUnchanged(Due due) {
     Schedule schedule = schedules.get(due.timer());
     if (schedule != null && schedule.occurrence() == due.occurrence()) {
-      fire(due.timer(), schedule, Place.OUTSIDE);
+      fire(due.timer(), schedule, Place.OWED);
     }
   }
 
@@ -260,7 +266,7 @@ final class Firings {
       }
       stall = Stall.WAITS_TO_DELETE;
       turns.checkDeletion(object, done);
-      if (place != Place.OUTSIDE && sendsToSlowReceiver(done)) {
+      if (place != Place.OUTSIDE && place != Place.OWED && sendsToSlowReceiver(done)) {
         Ticket ticket = new Ticket(due);
         backlogs.awaitInLine(ticket);
         aside.add(ticket);

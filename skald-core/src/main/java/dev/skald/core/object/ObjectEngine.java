@@ -54,12 +54,13 @@ public final class ObjectEngine {
     ParkedMessages parking = new ParkedMessages(context);
     stepKeys = new StepKeys(context);
     warmer = new StepWarmer(context.rows, stepKeys.resident);
-    ScheduleOrder order = new ScheduleOrder(context, schedules);
+    HeldSchedules held = new HeldSchedules(context, stepKeys);
+    ScheduleOrder order = new ScheduleOrder(context, schedules, held);
     Turns turns =
         new Turns(
             context, journal, outbox, calls, schedules, order, purger, stepKeys, slow, postings);
     clients = new Invocations(context, journal, turns);
-    steps = new Steps(context, turns, outbox, stepKeys, parking, slow);
+    steps = new Steps(context, turns, outbox, stepKeys, parking, slow, held);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
     firings = new Firings(context, turns, outbox, schedules, order, slow, spacing);
     turns.fireOwedThrough(new OwedFirings(context, order, firings, slow)::fireBefore);

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>An object's occurrences fire in the order of their times. Later ones pass only one whose
- *       handler has run and failed, since they may be what mends it.
+ *       handler has run and failed, since they may be what mends it, or one that a recovery
+ *       {@linkplain HeldSchedules holds}.
  *   <li>An occurrence that is due is owed, and fires before any turn that sets its schedule again.
  * </ul>
  */
@@ -39,7 +40,9 @@ final class ScheduleOrder {
     UNTRIED,
     GAVE_WAY,
     /** It has run, and would delete its object, on which a saga may yet undo a step. */
-    WAITS_TO_DELETE;
+    WAITS_TO_DELETE,
+    /** See {@link HeldSchedules}. */
+    HELD;
 
     byte[] note() {
       return this == FAILED ? Bytes.EMPTY : new byte[] {(byte) ordinal()};
@@ -51,6 +54,7 @@ final class ScheduleOrder {
 
   private final TurnContext context;
   private final ScheduleBook schedules;
+  private final HeldSchedules held;
 
   /**
    * The latest yields, by the schedule that waits. Firings of one time that replace each other
@@ -58,7 +62,8 @@ final class ScheduleOrder {
    */
   private final SequencedMap<Timer, Yield> yields = new LinkedHashMap<>();
 
-  ScheduleOrder(TurnContext context, ScheduleBook schedules) {
+  ScheduleOrder(TurnContext context, ScheduleBook schedules, HeldSchedules held) {
+    this.held = held;
     this.context = context;
     this.schedules = schedules;
   }
@@ -183,7 +188,11 @@ final class ScheduleOrder {
   }
 
   boolean holdsLaterOnes(Due due) {
-    return stallOf(due) != Stall.FAILED;
+    return stallOf(due) != Stall.FAILED && !isHeld(due);
+  }
+
+  boolean isHeld(Due due) {
+    return held.contains(due);
   }
 
   /** Null unless the schedule is stalled. */

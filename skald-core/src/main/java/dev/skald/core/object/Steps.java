@@ -36,6 +36,7 @@ final class Steps {
   private final StepKeys keys;
   private final ParkedMessages parking;
   private final SlowTurns slow;
+  private final HeldSchedules held;
 
   Steps(
       TurnContext context,
@@ -43,7 +44,9 @@ final class Steps {
       Outbox outbox,
       StepKeys keys,
       ParkedMessages parking,
-      SlowTurns slow) {
+      SlowTurns slow,
+      HeldSchedules held) {
+    this.held = held;
     this.slow = slow;
     this.parking = parking;
     this.context = context;
@@ -148,7 +151,11 @@ final class Steps {
         return false;
       }
       if (step.undoable() && no instanceof Failure failure && failure.needsAnotherBuild()) {
-        defer(step, failure);
+        defer(step, failure.reason());
+        return true;
+      }
+      if (step.undoable() && no instanceof Refusal && held.mayExplainRefusal(step)) {
+        defer(step, HeldSchedules.STEP_WAITS);
         return true;
       }
       byte[] reason = Failure.reasonOf(no);
@@ -180,9 +187,8 @@ final class Steps {
    * overtakes the next attempt still fences it. After the point of no return, every refused step is
    * sent again anyway.
    */
-  private void defer(Envelope.Step step, Failure failure) {
-    byte[] detail =
-        new Output(step.body().length + 64).string(failure.reason()).bytes(step.body()).toBytes();
+  private void defer(Envelope.Step step, String reason) {
+    byte[] detail = new Output(step.body().length + 64).string(reason).bytes(step.body()).toBytes();
     outbox.post(
         new Envelope.StepReply(
             step.saga(), step.key(), Envelope.StepReply.Kind.DEFERRED, step.handler(), detail));
@@ -204,6 +210,9 @@ final class Steps {
           Object message = handler.codec().fromStore(step.body());
           turn.storeResult();
           turn.inEpoch(step.epoch());
+          if (step.undoable()) {
+            turn.mayBeUndone(step.key());
+          }
           return switch (handler.kind()) {
             case STEP -> ((Step<Object>) message).apply(state, turn);
             case STEP_WITH_RESULT -> ((StepWithResult<Object, Object>) message).apply(state, turn);

@@ -1,9 +1,12 @@
 package dev.skald.core.object.schedule;
 
 import dev.skald.api.Recurrence;
+import dev.skald.core.channel.StepKey;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.state.Row;
 import dev.skald.core.usercode.Failure;
+import dev.skald.model.wire.Field;
+import dev.skald.model.wire.Fields;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.MalformedException;
 import dev.skald.model.wire.Output;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param offset a cron's offset from UTC at that occurrence, from format 3 on
  * @param epoch that of its firings, or null if each goes by the time at which it was due
  * @param changes the recurrences that format 5 gave it while it was late. No turn adds one now.
+ * @param setBy the step that set a single time, if that step could be undone
  */
 public record Schedule(
     String handler,
@@ -33,7 +37,8 @@ public record Schedule(
     int failures,
     @Nullable ZoneOffset offset,
     @Nullable Integer epoch,
-    List<Change> changes)
+    List<Change> changes,
+    @Nullable StepKey setBy)
     implements Row {
   /** A recurrence that takes over once all the occurrences before {@code from} have fired. */
   record Change(
@@ -90,7 +95,8 @@ public record Schedule(
         0,
         Occurrences.offsetAt(recurrence, first),
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   public static Schedule read(Input in) {
@@ -99,6 +105,7 @@ public record Schedule(
       in.skip(1);
       epoch = (int) in.varlong();
     }
+    StepKey setBy = in.fields().get(Field.SET_BY_STEP, StepKey::read);
     String handler = in.string();
     byte[] body = in.bytes();
     List<Change> changes = List.of();
@@ -116,7 +123,8 @@ public record Schedule(
             in.varint(),
             in.remaining() > 0 && in.bool() ? readOffset(in) : null,
             epoch,
-            changes);
+            changes,
+            setBy);
     if (in.remaining() > 0) { // Formats 3 and 4 may add the start and end of an outage.
       in.varlong();
       in.varlong();
@@ -185,6 +193,7 @@ public record Schedule(
     if (epoch != null) {
       out.u8(HAS_EPOCH).varint(epoch);
     }
+    out.fields(Fields.NONE.with(Field.SET_BY_STEP, setBy, (value, key) -> key.writeTo(value)));
     out.string(handler).bytes(body);
     if (!changes.isEmpty()) {
       out.u8(HAS_CHANGES).list(changes, change -> change.writeTo(out));
@@ -199,7 +208,8 @@ public record Schedule(
   public Schedule drawnFrom(String expression) {
     byte[] noted = new Output(64).raw(rule).string(expression).toBytes();
     noted[0] = DRAWN_CRON;
-    return new Schedule(handler, body, noted, occurrence, due, failures, offset, epoch, changes);
+    return new Schedule(
+        handler, body, noted, occurrence, due, failures, offset, epoch, changes, setBy);
   }
 
   public boolean recurs() {
@@ -241,24 +251,31 @@ public record Schedule(
         0,
         change.offset,
         change.epoch,
-        List.copyOf(changes.subList(index + 1, changes.size())));
+        List.copyOf(changes.subList(index + 1, changes.size())),
+        setBy);
   }
 
   /** This event, for the occurrences that {@code old} has left. */
   Schedule continuing(Schedule old) {
     long next = old.failures == 0 ? old.due : old.occurrence;
     return new Schedule(
-        handler, body, old.rule, old.occurrence, next, 0, old.offset, epoch, old.changes);
+        handler, body, old.rule, old.occurrence, next, 0, old.offset, epoch, old.changes, setBy);
   }
 
   public Schedule inEpoch(int ofItsSetter) {
     return new Schedule(
-        handler, body, rule, occurrence, due, failures, offset, ofItsSetter, changes);
+        handler, body, rule, occurrence, due, failures, offset, ofItsSetter, changes, setBy);
+  }
+
+  public Schedule setBy(StepKey step) {
+    return new Schedule(
+        handler, body, rule, occurrence, due, failures, offset, epoch, changes, step);
   }
 
   /** The same occurrence, to be tried at another time. */
   public Schedule dueAt(long time, int failures) {
-    return new Schedule(handler, body, rule, occurrence, time, failures, offset, epoch, changes);
+    return new Schedule(
+        handler, body, rule, occurrence, time, failures, offset, epoch, changes, setBy);
   }
 
   boolean isPutOff() {
@@ -302,6 +319,7 @@ public record Schedule(
         0,
         Occurrences.offsetAt(recurrence, next),
         epoch,
-        changes);
+        changes,
+        setBy);
   }
 }
