@@ -452,16 +452,35 @@ public final class Builds {
     if (!unroutable.isEmpty()) { // Its nodes could start no such saga.
       throw new Failure(ResultCode.CONFLICT, String.join(" ", unroutable));
     }
-    Set<String> obstacles = new LinkedHashSet<>(allWritten.unreadableBy(word.build().schema()));
-    Schema asRead = context.states.asRead();
-    for (Manifest running : buildsOf(counted)) {
-      obstacles.addAll(running.defaultsChangedIn(word.build(), allWritten, asRead));
-      obstacles.addAll(allWritten.fieldsHiddenBy(running.schema(), word.build().schema()));
-    }
+    Set<String> obstacles =
+        obstaclesTo(word.build(), buildsOf(counted), allWritten, context.states.asRead());
     if (!obstacles.isEmpty() && !word.force()) {
       throw new Failure(ResultCode.CONFLICT, String.join(" ", obstacles));
     }
     expect(word.build(), word.firm(), word.force());
+  }
+
+  /**
+   * Why {@code next} could not read what is stored, or would read it otherwise, a sentence each.
+   */
+  private static Set<String> obstaclesTo(
+      Manifest next, List<Manifest> builds, Schema allWritten, Schema asRead) {
+    Set<String> obstacles = new LinkedHashSet<>(allWritten.unreadableBy(next.schema()));
+    for (Manifest running : builds) {
+      obstacles.addAll(running.defaultsChangedIn(next, allWritten, asRead));
+      obstacles.addAll(allWritten.fieldsHiddenBy(running.schema(), next.schema()));
+    }
+    return obstacles;
+  }
+
+  /** The same for the builds that a backup's cluster ran. One of those may always go on. */
+  public static Set<String> obstaclesTo(Manifest next, Rows backup) {
+    List<Manifest> running =
+        backup.keys(Table.BUILDS.key().u8(BUILD), Integer.MAX_VALUE).stream()
+            .map(key -> Json.read(backup.require(key, Row.Raw::read).bytes(), Manifest.class))
+            .toList();
+    boolean ran = running.stream().anyMatch(build -> build.digest() == next.digest());
+    return obstaclesTo(next, ran ? List.of() : running, allWrittenIn(backup), Schema.empty());
   }
 
   private void expect(Manifest build, boolean firm, boolean forced) {

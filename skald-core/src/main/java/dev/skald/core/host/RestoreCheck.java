@@ -37,7 +37,7 @@ public final class RestoreCheck {
     Migration.preview(state, shard);
     Rows rows = new Rows(state);
     Schema allWritten = Builds.allWrittenIn(rows);
-    unreadable.addAll(allWritten.unreadableBy(build.schema()));
+    unreadable.addAll(Builds.obstaclesTo(build, rows));
     unreadable.addAll(Builds.placementsIn(rows).changedBy(placements));
     unreadable.addAll(Builds.agreementIn(rows).routes().lackedBy(build));
     changedCommands.addAll(allWritten.commandsUnreadableBy(build.schema()));
