@@ -16,10 +16,13 @@ import dev.skald.model.wire.Bytes;
 import dev.skald.node.api.Views;
 import dev.skald.node.backup.ApplicationCode;
 import dev.skald.node.backup.Backups;
+import dev.skald.node.backup.OldCluster;
 import dev.skald.node.config.NodeConfig.Member;
 import dev.skald.node.http.Answer;
 import dev.skald.node.loop.OffLoop;
 import dev.skald.node.peer.PeerQueries;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.time.Duration;
@@ -107,6 +110,24 @@ final class NodeViews implements Views {
   @Override
   public String history() {
     return node.config.cluster() + "/" + clusterMap.history();
+  }
+
+  @Override
+  public String clusterMark() {
+    return OldCluster.markOf(node.config.cluster());
+  }
+
+  @Override
+  public CompletableFuture<Optional<URI>> oldClustersSurvivor() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return OldCluster.survivorFor(node.config.data());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        OffLoop.THREADS);
   }
 
   @Override

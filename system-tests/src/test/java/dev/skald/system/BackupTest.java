@@ -49,9 +49,6 @@ class BackupTest {
           .as("shared with the first")
           .containsAnyElementsOf(first);
       assertThat(old.runSaga("checkout/lost", CART)).isEqualTo("completed");
-      for (String node : List.of("n1", "n2", "n3")) {
-        old.kill(node);
-      }
 
       String provider = old.description().at("/provider/http").asString();
       Cli.succeed(
@@ -79,6 +76,12 @@ class BackupTest {
           Thread.sleep(100);
         }
         assertThat(stalled(dir).path(0).path("reason").asString()).contains("release-calls");
+        for (String node : List.of("n1", "n2", "n3")) {
+          assertThat(Cli.run("release-calls", "--same-course", "--dir", dir).err())
+              .as("while %s of the old cluster runs", node)
+              .contains("still runs");
+          old.kill(node);
+        }
         assertThat(old.providerSummary().path("calls").asInt()).isEqualTo(3);
 
         Cli.succeed("release-calls", "--same-course", "--dir", dir);

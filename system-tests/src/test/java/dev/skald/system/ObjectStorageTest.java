@@ -123,6 +123,10 @@ class ObjectStorageTest {
         }
       }
 
+      try (BackupBucket bucket = BackupBucket.forReading(server.access("any"))) {
+        assertThat(bucket.archive().isGrowing()).isTrue();
+      }
+
       Path none = temp.resolve("none");
       assertThat(restore("any", none, "--at=noon").err()).contains("must be a time");
       assertThat(restore("any", none, "--at=2999-01-01T00:00:00Z").err()).contains("Any time from");
@@ -141,7 +145,8 @@ class ObjectStorageTest {
       Instant next = written.plusSeconds(1).truncatedTo(ChronoUnit.SECONDS);
       assertThat(succeed(restore("any", temp.resolve("last"), "--at=" + next)))
           .as("a clean stop ships its last second")
-          .contains("up to " + next);
+          .contains("up to " + next)
+          .doesNotContain("only for reading");
     }
   }
 

@@ -131,7 +131,9 @@ public final class BackupCommand extends FolderCommand {
             directory,
             nodes,
             DirectoryClient.options(cluster, List.copyOf(nodes.values()), plainHttp))) {
-      whole = Attempts.untilWhole(() -> attempt(directory, client, folder), this::say);
+      whole =
+          Attempts.untilWhole(() -> attempt(directory, client, folder), this::say)
+              .servedAt(nodes.values());
     }
     FoundedMark.leaveIn(dir);
     say(KeptCut.report(folder.write(Instant.now(), whole), whole, copied.get()));

@@ -53,9 +53,10 @@ final class Copies {
       }
     }
     return new BackupStore.Contents(
-        Format.newest(),
-        Origins.save(cluster, RunningCode.ofStopped(cluster), into).keeping(copies),
-        shards);
+            Format.newest(),
+            Origins.save(cluster, RunningCode.ofStopped(cluster), into).keeping(copies),
+            shards)
+        .servedAt(cluster.nodes().stream().map(ClusterFile.Node::http).toList());
   }
 
   /** From its name, since its whole folder may be missing. */

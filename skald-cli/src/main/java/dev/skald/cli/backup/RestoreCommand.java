@@ -15,6 +15,7 @@ import dev.skald.model.json.Notations;
 import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.BucketAccess;
+import dev.skald.node.backup.OldCluster;
 import dev.skald.node.backup.Replay;
 import dev.skald.node.backup.RestorePoint;
 import dev.skald.node.config.ConfigException;
@@ -175,6 +176,14 @@ public final class RestoreCommand extends FolderCommand {
   private Restored fromBucket(BucketAccess from) throws IOException, InterruptedException {
     try (BackupBucket bucket = BackupBucket.forReading(from)) {
       RestorePoint point = choosePoint(bucket);
+      // The nodes would find a cluster that answers when they release their calls.
+      if (!forReading
+          && OldCluster.of(point.base()).survivor().isEmpty()
+          && bucket.archive().isGrowing()) {
+        forReading = true;
+        warn(
+            "the old cluster is still writing its archive, so this copy is only for reading. To replace that cluster, stop it for good and restore again.");
+      }
       BackupStore.Contents backup = withItsSettings(point, withItsCode(point, bucket), bucket);
       Replay replay = point.replayOf(all -> true);
       if (!nodesDownload()) {
@@ -279,7 +288,7 @@ public final class RestoreCommand extends FolderCommand {
     }
     say("It makes no outside call yet. What comes next depends on why you restored it.");
     say(
-        "TO READ EARLIER DATA beside a cluster that still runs: leave that one up, and never release this one's calls, which would repeat its payments. --for-reading rules that out. Afterwards, stop this one and delete its data.");
+        "TO READ EARLIER DATA beside a cluster that still runs: leave that one up, and never release this one's calls, which would repeat its payments. Skald refuses to while it can reach that cluster, and --for-reading rules it out. Afterwards, stop this one and delete its data.");
     say(
         "TO REPLACE THE OLD CLUSTER: first make sure that it is stopped for good, and then read on.");
     say(Recovery.choices(" --dir " + dir));
@@ -397,7 +406,7 @@ public final class RestoreCommand extends FolderCommand {
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       claimed.add(config.data());
     }
-    plan.fill(configs, backup.shards(), store);
+    plan.fill(configs, backup, store);
     return complete(cluster);
   }
 

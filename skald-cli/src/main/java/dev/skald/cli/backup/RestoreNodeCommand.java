@@ -62,7 +62,7 @@ public final class RestoreNodeCommand implements Callable<Integer> {
       }
       RestoredFolder.claim(config.data(), config.clusterIdentity(), config.node());
       mark.begin();
-      restore.plan().fill(List.of(config), backup.shards(), bucket);
+      restore.plan().fill(List.of(config), backup, bucket);
       mark.end();
     } catch (StorageException | DamagedException e) {
       throw new IOException(e.getMessage(), e);

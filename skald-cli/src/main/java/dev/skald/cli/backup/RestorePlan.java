@@ -9,6 +9,7 @@ import dev.skald.model.deploy.Manifest;
 import dev.skald.model.json.Json;
 import dev.skald.node.backup.BackupBucket;
 import dev.skald.node.backup.BackupStore;
+import dev.skald.node.backup.OldCluster;
 import dev.skald.node.backup.Replay;
 import dev.skald.node.backup.RestorePoint;
 import dev.skald.node.backup.Spool;
@@ -53,8 +54,9 @@ record RestorePlan(
   /**
    * Fills these nodes' data folders, which have been claimed. Fails if the build meets an obstacle.
    */
-  void fill(List<NodeConfig> nodes, List<BackupStore.Shard> saved, BackupStore backups)
+  void fill(List<NodeConfig> nodes, BackupStore.Contents backup, BackupStore backups)
       throws IOException {
+    List<BackupStore.Shard> saved = backup.shards();
     RestoreCheck check = build == null ? null : new RestoreCheck(build);
     Set<Integer> checked = new HashSet<>();
     List<ShardCut> base = saved.stream().map(BackupStore.Shard::cut).toList();
@@ -64,6 +66,7 @@ record RestorePlan(
             : null) {
       for (NodeConfig node : nodes) {
         fill(node, saved, backups, spool, check, checked);
+        OldCluster.of(backup).saveIn(node.data());
       }
     }
   }

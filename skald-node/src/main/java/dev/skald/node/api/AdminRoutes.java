@@ -14,10 +14,12 @@ import dev.skald.core.cluster.Topology;
 import dev.skald.core.request.Request;
 import dev.skald.core.request.Request.Pause.Verb;
 import dev.skald.model.wire.MalformedException;
+import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import dev.skald.node.http.Router.Action;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -62,10 +64,30 @@ record AdminRoutes(Executor loop, Core core, Views views, Supplier<Topology> top
     routes.add(GET, "v1/admin/cuts/*/*/*", ADMIN, in -> later(loop, backups.read(in)));
     routes.add(POST, "v1/admin/cuts/*/*/release", ADMIN, in -> later(loop, backups.release(in)));
     routes.add(PUT, "v1/admin/backups/*", ADMIN, this::backUp);
-    routes.add(
-        POST, "v1/admin/release-calls/*", ADMIN, in -> ask(core, BackupRoutes.releaseCalls(in)));
+    routes.add(POST, "v1/admin/release-calls/*", ADMIN, this::releaseCalls);
     routes.add(
         POST, "v1/admin/end-recovery/*", ADMIN, in -> ask(core, BackupRoutes.endRecovery(in)));
+  }
+
+  private Action releaseCalls(Incoming in) throws Rejection {
+    Request release = BackupRoutes.releaseCalls(in);
+    return later(
+        loop,
+        () ->
+            views
+                .oldClustersSurvivor()
+                .thenComposeAsync(
+                    survivor -> {
+                      CompletableFuture<Answer> answer = new CompletableFuture<>();
+                      if (survivor.isPresent()) {
+                        answer.complete(BackupRoutes.refusalBeside(survivor.get()));
+                      } else {
+                        core.submit(
+                            List.of(release), all -> answer.complete(Answer.of(all.getFirst())));
+                      }
+                      return answer;
+                    },
+                    loop));
   }
 
   private void addBuilds(RouteTable routes) {

@@ -6,6 +6,7 @@ import dev.skald.core.request.Request;
 import dev.skald.node.http.Answer;
 import dev.skald.node.http.Rejection;
 import java.io.IOException;
+import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -47,6 +48,13 @@ final class BackupRoutes {
         (int) number(in.segment(3), Topology.HASHES - 1),
         in.parameter("same-course").equals("true"),
         in.parameter("despite-changes").equals("true"));
+  }
+
+  static Answer refusalBeside(URI survivor) {
+    return Answer.problem(
+        409,
+        "The cluster that was backed up still runs at %s, so this one's calls would repeat its payments. To replace it, stop all its nodes for good first"
+            .formatted(survivor));
   }
 
   static Request endRecovery(Incoming in) throws Rejection {

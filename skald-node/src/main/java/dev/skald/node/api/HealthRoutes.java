@@ -5,6 +5,7 @@ import static dev.skald.node.api.Actions.later;
 import static dev.skald.node.api.Actions.now;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 
+import dev.skald.node.backup.OldCluster;
 import dev.skald.node.http.Answer;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -13,7 +14,11 @@ import java.util.concurrent.Executor;
 record HealthRoutes(Views views, Executor loop) {
   void addTo(RouteTable routes) {
     routes.add(GET, "health", ANYONE, in -> now(health()));
-    routes.add(GET, "health/alive", ANYONE, in -> now(liveness()));
+    routes.add(
+        GET,
+        "health/alive",
+        ANYONE,
+        in -> now(liveness().with(OldCluster.HEADER, views.clusterMark())));
     routes.add(
         GET,
         "health/safe-to-stop",

@@ -4,6 +4,8 @@ import dev.skald.core.host.CutReader;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.Catalog;
 import dev.skald.node.http.Answer;
+import java.net.URI;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,6 +44,12 @@ public interface Views {
   CutReader cuts();
 
   CompletableFuture<Answer> backUp(String id, byte[] order);
+
+  /** See {@link dev.skald.node.backup.OldCluster#markOf}. */
+  String clusterMark();
+
+  /** A node that still runs of the cluster from which this one was restored. */
+  CompletableFuture<Optional<URI>> oldClustersSurvivor();
 
   Answer locate(Address address);
 

@@ -21,6 +21,10 @@ public final class Archive {
   private static final String FOLDER = "archive/";
   private static final int BUFFER_BYTES = 64 << 10;
 
+  // A cluster adds to its archive every second.
+  private static final int LOOKS = 5;
+  private static final long LOOK_MILLIS = 500;
+
   /** This process's, so that a restore can tell its objects by name. */
   private static final int SOURCE = ThreadLocalRandom.current().nextInt(Shipment.SOURCES);
 
@@ -125,6 +129,38 @@ public final class Archive {
           },
           deleted -> {});
     }
+  }
+
+  /** Whether a cluster is adding to it. It watches for a few seconds, unless it is empty. */
+  public boolean isGrowing() throws IOException, InterruptedException {
+    long last = lastCut();
+    for (int looks = 0; last > 0 && looks < LOOKS; looks++) {
+      Thread.sleep(LOOK_MILLIS);
+      if (firstCutFrom(last + 1) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** 0 if it is empty. A store lists only forwards, so it bisects. */
+  private long lastCut() throws IOException {
+    long known = firstCutFrom(0);
+    long beyond = 2 * known;
+    while (beyond - known > 1 && firstCutFrom(known + 1) > 0) {
+      long middle = (known + beyond) / 2;
+      long found = firstCutFrom(middle);
+      known = Math.max(known, found);
+      beyond = found > 0 ? beyond : middle;
+    }
+    return known;
+  }
+
+  /** The last cut of the first object that reaches this one, or 0. */
+  private long firstCutFrom(long cut) throws IOException {
+    long[] found = {0};
+    listFrom(Shipment.namesFrom(cut), name -> (found[0] = Shipment.lastCutOf(name)) == 0);
+    return found[0];
   }
 
   InputStream open(String name) throws IOException {

@@ -14,6 +14,7 @@ import dev.skald.node.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -61,13 +63,15 @@ public abstract class BackupStore implements AutoCloseable {
    *     checksums.
    * @param build the hash of the code that every node ran, if they ran the same. Only a bucket's
    *     lists have it, from format 6.
+   * @param addresses the nodes' URLs, from format 7: see {@link OldCluster}
    */
   public record Contents(
       int format,
       Origin origin,
       List<Shard> shards,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String founding,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String build) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String build,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<URI> addresses) {
     public Contents(int format, Origin origin, List<Shard> shards) {
       this(format, origin, shards, null);
     }
@@ -76,8 +80,24 @@ public abstract class BackupStore implements AutoCloseable {
       this(format, origin, shards, founding, null);
     }
 
+    public Contents(
+        int format,
+        Origin origin,
+        List<Shard> shards,
+        @Nullable String founding,
+        @Nullable String build) {
+      this(format, origin, shards, founding, build, null);
+    }
+
+    /** Notes where the nodes are, if the format allows. */
+    public Contents servedAt(Collection<URI> nodes) {
+      return format < Format.V7
+          ? this
+          : new Contents(format, origin, shards, founding, build, List.copyOf(nodes));
+    }
+
     Contents with(Origin other) {
-      return new Contents(format, other, shards, founding, build);
+      return new Contents(format, other, shards, founding, build, addresses);
     }
 
     public List<ShardCut> cuts() {

@@ -11,6 +11,7 @@ import dev.skald.node.backup.BackupStore.Origin;
 import dev.skald.node.backup.BackupStore.Shard;
 import dev.skald.node.config.NodeConfig;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
@@ -80,10 +81,18 @@ final class Coordinator {
     AtomicLong copied = new AtomicLong();
     List<Shard> shards = cut.copy(its -> upload(its, last, copied), note);
     String build = upgrading ? null : Schedule.ownBuild();
-    Contents contents = new Contents(builds.format(), origin, shards, founding, build);
+    Contents contents =
+        new Contents(builds.format(), origin, shards, founding, build).servedAt(addresses());
     String name =
         bucket.complete(Instant.now(), contents, keeping, () -> requireLatest(number), note);
     return new Completed(KeptCut.report(name, contents, copied.get()), contents);
+  }
+
+  private List<URI> addresses() {
+    return clusterMap.nodes().stream()
+        .filter(node -> node.state() != NodeSpec.State.REMOVED)
+        .map(node -> URI.create(node.http()))
+        .toList();
   }
 
   private void requireLatest(long cut) throws IOException {

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** The layout of a data folder, whose it is, and the lock that keeps a second process out. */
 public final class DataFolder implements AutoCloseable {
+  /** The file that says which cluster this folder was restored from. */
+  public static final String OLD_CLUSTER = "restored-from.json";
+
   private static final String IDENTITY = "identity.properties";
   private static final String HISTORY = "history";
   private static final String LOG = "log";
@@ -206,6 +209,7 @@ public final class DataFolder implements AutoCloseable {
             starts(),
             reserve(),
             runningWork(),
+            root.resolve(OLD_CLUSTER),
             root.resolve(IDENTITY))) {
       Folders.delete(own);
     }
