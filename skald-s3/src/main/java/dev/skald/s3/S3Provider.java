@@ -29,7 +29,7 @@ public final class S3Provider implements ObjectStore.Provider {
     // The JDK otherwise closes all but five idle connections, and each then holds a port for a
     // minute.
     System.getProperties()
-        .putIfAbsent("http.maxConnections", String.valueOf(2 * ObjectStore.AT_ONCE));
+        .putIfAbsent("http.maxConnections", String.valueOf(ObjectStore.MOST_AT_ONCE));
     Encryption encryption = new Encryption(access.key());
     S3Client client =
         S3Client.builder()

@@ -55,6 +55,12 @@ public record Shipment(int format, Program program, List<Segment.Link> links) {
     return parts.matches() ? Long.parseLong(parts.group(1)) : 0;
   }
 
+  /** The earliest cut that an object's segments follow, or the greatest number for another name. */
+  public static long firstCutOf(String name) {
+    Matcher parts = NAME.matcher(name);
+    return parts.matches() ? Long.parseLong(parts.group(2)) : Long.MAX_VALUE;
+  }
+
   /**
    * Has the latest cut that the segments reach, the earliest that they follow, and {@code salt}.
    */
@@ -77,13 +83,22 @@ public record Shipment(int format, Program program, List<Segment.Link> links) {
         && Long.parseLong(parts.group(2)) < to;
   }
 
+  public static Shipment of(int format, Program program, List<Segment> segments) {
+    return new Shipment(format, program, segments.stream().map(Segment::link).toList());
+  }
+
+  /** Writes what {@link #read} reads. */
+  public void writeTo(DataOutputStream out) throws IOException {
+    Output head = new Output(256).u8(format).i64(program.build);
+    head.fields(Fields.NONE.with(Field.SHIPPED_SETTINGS, program.settings)).varint(links.size());
+    links.forEach(link -> link.writeTo(head));
+    writePiece(head.toBytes(), out);
+  }
+
   public static void write(int format, Program program, List<Segment> segments, OutputStream to)
       throws IOException {
-    Output head = new Output(256).u8(format).i64(program.build);
-    head.fields(Fields.NONE.with(Field.SHIPPED_SETTINGS, program.settings)).varint(segments.size());
-    segments.forEach(segment -> segment.link().writeTo(head));
     DataOutputStream out = new DataOutputStream(to);
-    writePiece(head.toBytes(), out);
+    of(format, program, segments).writeTo(out);
     for (Segment segment : segments) {
       for (byte[] batch : segment.batches()) {
         writePiece(batch, out);

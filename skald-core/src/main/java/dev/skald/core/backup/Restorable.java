@@ -9,8 +9,8 @@ import java.util.Map;
 /**
  * The latest time that the whole cluster is known to be restorable to, from one destination. The
  * directory's leader works it out from what replicas report, and the other nodes learn it from
- * there. A report stays true, so a shard that falls silent holds the time where it last was. Any
- * thread may use it.
+ * there. A report stays true, so a shard that falls silent holds the time where it last was. Only a
+ * loss in the bucket sets it back. Any thread may use it.
  */
 public final class Restorable {
   /**
@@ -28,6 +28,10 @@ public final class Restorable {
   private long needsBaseAfter = -1;
   private long time;
 
+  // While the bucket lacks something: the time that it still gives, and the time that it should.
+  private long intactUpTo = Long.MAX_VALUE;
+  private long lostUpTo;
+
   public synchronized void take(List<Reach> reports) {
     for (Reach report : reports) {
       shards.merge(report.shard, report, (old, next) -> AGE.compare(old, next) > 0 ? old : next);
@@ -42,6 +46,9 @@ public final class Restorable {
 
   /** Works the time out afresh, given the cut of the latest backup or 0. */
   public synchronized long advance(long base) {
+    if (base > lostUpTo) {
+      intactUpTo = Long.MAX_VALUE;
+    }
     long second = Long.MAX_VALUE;
     long doubted = 0;
     for (int hash = 0; hash < Topology.HASHES; ) {
@@ -58,8 +65,22 @@ public final class Restorable {
 
   /** Takes what another node knows, and gives the later of the two. */
   public synchronized long learn(long other) {
-    time = Math.max(time, other);
+    time = Math.min(intactUpTo, Math.max(time, other));
     return time;
+  }
+
+  /** Takes the word of the directory's leader, which has heard this node's. */
+  public synchronized void follow(long leaders) {
+    intactUpTo = Long.MAX_VALUE;
+    time = leaders;
+  }
+
+  /** The bucket gives only {@code found} of what was {@code claimed}, until a later backup. */
+  public synchronized void noteLoss(long found, long claimed) {
+    intactUpTo = Math.min(intactUpTo, found);
+    lostUpTo = Math.max(lostUpTo, claimed);
+    needsBaseAfter = Math.max(needsBaseAfter, claimed);
+    time = Math.min(time, intactUpTo);
   }
 
   /** In epoch milliseconds, or 0 while none is known. */

@@ -1,14 +1,13 @@
 package dev.skald.node.backup;
 
-import dev.skald.core.archive.Chains;
 import dev.skald.core.archive.Shipment;
 import dev.skald.core.backup.Segment;
+import dev.skald.model.wire.Format;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,17 +27,18 @@ public final class Archive {
   /** This process's, so that a restore can tell its objects by name. */
   private static final int SOURCE = ThreadLocalRandom.current().nextInt(Shipment.SOURCES);
 
-  private record Head(String name, Optional<Shipment> shipment) {}
-
   private final ObjectStore objects;
+  private final ArchiveIndex index;
 
   Archive(ObjectStore objects) {
     this.objects = objects;
+    index = new ArchiveIndex(objects);
   }
 
   void add(int format, Shipment.Program program, List<Segment> segments) throws IOException {
     long salt = Shipment.saltOf(SOURCE, ThreadLocalRandom.current().nextLong());
-    String path = FOLDER + Shipment.nameOf(segments, salt);
+    String name = Shipment.nameOf(segments, salt);
+    String path = FOLDER + name;
     objects.put(
         path,
         path,
@@ -47,51 +47,13 @@ public final class Archive {
           Shipment.write(format, program, segments, buffered);
           buffered.flush();
         });
-  }
-
-  /**
-   * Adds objects' heads to the chains, but for any that is damaged, until they reach that cut or
-   * the archive ends. An object is named by its last cut, so one that came late may be far ahead.
-   *
-   * @param added runs after each
-   */
-  void survey(Chains chains, long upTo, Runnable added, Consumer<String> warn) throws IOException {
-    long from = chains.start();
-    try (Requests<Head> heads =
-        new Requests<>(
-            head -> {
-              head.shipment.ifPresent(intact -> chains.add(head.name, intact));
-              added.run();
-            })) {
-      long[] unchecked = {upTo};
-      listFrom(
-          Shipment.namesFrom(from),
-          name -> {
-            long cut = Shipment.lastCutOf(name);
-            if (cut > unchecked[0]) {
-              unchecked[0] = Long.MAX_VALUE;
-              heads.finish();
-              if (chains.latest() >= upTo) {
-                return false;
-              }
-            }
-            if (Shipment.mayLieBetween(name, from, upTo)) {
-              unchecked[0] = Math.max(upTo, cut);
-              heads.add(name, own -> new Head(own, headOf(own, warn)));
-            }
-            return true;
-          });
-      heads.finish();
+    if (format >= Format.V7) {
+      index.note(name, Shipment.of(format, program, segments));
     }
   }
 
-  private Optional<Shipment> headOf(String name, Consumer<String> warn) throws IOException {
-    try (InputStream in = objects.getStart(FOLDER + name, FOLDER + name)) {
-      return Optional.of(Shipment.read(in));
-    } catch (ObjectStore.UndecryptableException damaged) {
-      warn.accept(damaged.getMessage() + ", so it is left out.");
-      return Optional.empty();
-    }
+  ArchiveIndex index() {
+    return index;
   }
 
   /** Runs {@code work} on the wanted objects from that cut up to the name {@code last}. */
@@ -128,6 +90,7 @@ public final class Archive {
             return name;
           },
           deleted -> {});
+      index.deleteUpTo(cut);
     }
   }
 
@@ -157,7 +120,7 @@ public final class Archive {
   }
 
   /** The last cut of the first object that reaches this one, or 0. */
-  private long firstCutFrom(long cut) throws IOException {
+  long firstCutFrom(long cut) throws IOException {
     long[] found = {0};
     listFrom(Shipment.namesFrom(cut), name -> (found[0] = Shipment.lastCutOf(name)) == 0);
     return found[0];
@@ -167,7 +130,26 @@ public final class Archive {
     return objects.get(FOLDER + name, FOLDER + name);
   }
 
-  private void listFrom(String from, ObjectStore.Visitor names) throws IOException {
+  /** For a reader that wants only its head. */
+  InputStream openStart(String name) throws IOException {
+    return objects.getStart(FOLDER + name, FOLDER + name);
+  }
+
+  /** Gives the names whose last cut is from {@code start}, and before {@code end}. */
+  void listBetween(long start, long end, Consumer<String> names) throws IOException {
+    String beyond = Shipment.namesFrom(end);
+    listFrom(
+        Shipment.namesFrom(start),
+        name -> {
+          boolean within = name.compareTo(beyond) < 0;
+          if (within) {
+            names.accept(name);
+          }
+          return within;
+        });
+  }
+
+  void listFrom(String from, ObjectStore.Visitor names) throws IOException {
     objects.list(FOLDER, FOLDER + from, path -> names.goesOnAfter(path.substring(FOLDER.length())));
   }
 }

@@ -61,12 +61,22 @@ public final class Backups implements AutoCloseable {
         archived == null
             ? null
             : new Shipper(host, archived.destination(), inherited, () -> claim(archived.order()));
-    watch = archived == null ? null : new ArchiveWatch(host, peers, archived);
+    watch =
+        archived == null
+            ? null
+            : new ArchiveWatch(
+                config.node(),
+                host,
+                peers,
+                archived,
+                () -> BackupBucket.forReading(archived.order().to()));
     metrics.gauge("skald.archive.on", () -> archives ? 1 : 0);
     metrics.gauge(
         "skald.archive.restorable.seconds", () -> Cuts.secondFrom(restorable().orElse(0)) / 1000);
     metrics.counter("skald.archive.shipped.bytes", () -> shipper == null ? 0 : shipper.bytes.get());
-    metrics.counter("skald.archive.failures", () -> shipper == null ? 0 : shipper.failures.get());
+    metrics.counter(
+        "skald.archive.failures",
+        () -> shipper == null || watch == null ? 0 : shipper.failures.get() + watch.losses());
   }
 
   /** See {@link Restorable#time}. It is empty unless the archive is on. */
@@ -258,6 +268,9 @@ public final class Backups implements AutoCloseable {
     uploads.interrupt();
     if (shipper != null) {
       shipper.close();
+    }
+    if (watch != null) {
+      watch.close();
     }
   }
 }

@@ -16,6 +16,9 @@ public interface ObjectStore extends AutoCloseable {
   /** So many requests may be under way together. The archive's objects are many and small. */
   int AT_ONCE = 32;
 
+  /** A plan has several groups of those. */
+  int MOST_AT_ONCE = (ArchiveSurvey.PERIODS_AT_ONCE + 1) * AT_ONCE;
+
   /** Takes the paths of a listing. */
   interface Visitor {
     boolean goesOnAfter(String path) throws IOException;

@@ -28,7 +28,7 @@ final class Requests<T> implements AutoCloseable {
     finishAllBut(0);
   }
 
-  private void finishAllBut(int some) throws IOException {
+  void finishAllBut(int some) throws IOException {
     while (running.size() > some) {
       sink.accept(Attempts.resultOf(running.remove()));
     }

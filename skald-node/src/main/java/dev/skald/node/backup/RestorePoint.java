@@ -54,10 +54,10 @@ public record RestorePoint(
     }
     Survey survey = new Survey(bucket, backup, base, Long.MAX_VALUE, anyOrder, warn);
     long latest = survey.chains.latest();
-    if (survey.chains.furthest() > latest + RAGGED_MILLIS) {
+    if (survey.furthest > latest + RAGGED_MILLIS) {
       warn.accept(
           "the archive goes on to %s for some shards, but %s. What came after is lost."
-              .formatted(Instant.ofEpochMilli(survey.chains.furthest()), survey.end()));
+              .formatted(Instant.ofEpochMilli(survey.furthest), survey.end()));
     }
     return survey.pointAt(latest, warn);
   }
@@ -186,6 +186,7 @@ public record RestorePoint(
     private final long start;
     private final Chains chains;
     private final boolean anyOrder;
+    private final long furthest;
     private int settlesAt = LEAST_SETTLED;
 
     Survey(
@@ -201,7 +202,9 @@ public record RestorePoint(
       this.anyOrder = anyOrder;
       chains = new Chains(base.cuts());
       start = chains.start();
-      bucket.archive().survey(chains, upTo, () -> settleSome(upTo), warn);
+      furthest =
+          new ArchiveSurvey(bucket.archive(), chains, upTo, warn)
+              .run(ArchiveSurvey.PERIODS_AT_ONCE, () -> settleSome(upTo));
     }
 
     /** A shard that lags leaves many steps unsettled, so the next try waits for as many more. */

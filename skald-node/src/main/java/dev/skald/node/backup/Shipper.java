@@ -63,8 +63,10 @@ final class Shipper implements AutoCloseable {
 
   private void shipUntilFailure() throws InterruptedException {
     try (BackupBucket bucket = connector.open()) {
+      Archive archive = bucket.archive();
       while (true) {
-        ship(bucket.archive());
+        ship(archive);
+        archive.index().writeEnded();
         ready.acquire();
         Thread.sleep(GATHER_MILLIS);
       }

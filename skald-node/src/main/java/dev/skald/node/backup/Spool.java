@@ -113,7 +113,11 @@ public final class Spool implements ReplayPlan.Source, AutoCloseable {
       return new Download(name, segments, null, Long.MAX_VALUE);
     } catch (ObjectStore.UndecryptableException damaged) {
       long intact =
-          unread.stream().mapToLong(link -> link.from().cut()).min().orElse(Long.MAX_VALUE);
+          unread.stream()
+              .mapToLong(link -> link.from().cut())
+              .min()
+              .orElse(
+                  Shipment.firstCutOf(name)); // Its head is damaged, and was planned from a copy.
       return new Download(name, segments, damaged, intact);
     }
   }

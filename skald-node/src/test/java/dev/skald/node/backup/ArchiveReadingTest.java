@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a restore lists, holds and downloads of an archive of two shards, 0 and 100. */
@@ -36,6 +37,7 @@ class ArchiveReadingTest {
   private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   private final AtomicInteger listed = new AtomicInteger();
   private final AtomicInteger downloaded = new AtomicInteger();
+  private final AtomicInteger headsRead = new AtomicInteger();
   private final List<String> warnings = new ArrayList<>();
   private final BackupBucket bucket = new BackupBucket(new Counting(), "s3://backups");
   private final List<ShardCut> base =
@@ -228,10 +230,114 @@ class ArchiveReadingTest {
     assertThatThrownBy(() -> replayed(point, 0)).hasMessageContaining("has changed");
   }
 
+  /** Ten nodes with a shard each ship these seconds, as their shippers would. */
+  private String shipFromTenNodes(int seconds) throws IOException {
+    List<Shard> shards = new ArrayList<>();
+    for (int id = 0; id < 10; id++) {
+      shards.add(new Shard(new ShardCut(1, id, id + 1, 0, 1000, List.of(), markAt(1)), List.of()));
+      Archive archive = bucket.archive();
+      for (int second = 2; second <= seconds; second++) {
+        archive.add(7, new Shipment.Program(0, 0), List.of(segment(id, second, 0, false)));
+        archive.index().writeEnded();
+      }
+    }
+    return bucket.write(Instant.EPOCH, new Contents(7, bucket.read(backup).origin(), shards));
+  }
+
+  private void lose(String folder, int second) {
+    objects.remove(objects.ceilingKey(folder + Shipment.namesFrom(1000L * second)));
+  }
+
+  private long latestFrom(String name) throws IOException {
+    return RestorePoint.latest(bucket, name, false, warnings::add).time();
+  }
+
+  @Test
+  void manyNodesArePlannedFromTheIndexButForTheLastPeriod() throws IOException {
+    String name = shipFromTenNodes(604);
+
+    assertThat(latestFrom(name)).isEqualTo(604_000);
+    assertThat(headsRead).hasValue(50);
+  }
+
+  @Test
+  void aLostIndexCostsOnlyRequestsAndNoIndexHidesALostObject() throws IOException {
+    String name = shipFromTenNodes(604);
+    lose("heads/", 100);
+    assertThat(latestFrom(name)).isEqualTo(604_000);
+
+    lose("archive/", 300);
+    assertThat(latestFrom(name)).isEqualTo(299_000);
+    assertThat(warnings).singleElement().asString().contains("goes on to 1970-01-01T00:10:04Z");
+  }
+
+  @Test
+  void theIndexIsPrunedWithTheArchive() throws IOException {
+    var unused = shipFromTenNodes(104);
+
+    bucket.archive().deleteUpTo(70_000);
+
+    assertThat(objects.subMap("heads/", "heads/~")).hasSize(20);
+  }
+
+  @Test
+  void headsFarBeyondAGapAreNotRead() throws IOException {
+    shipEach(1, 0, 2, 2000);
+    shipEach(2, 100, 2, 2000);
+    lose("archive/", 30);
+
+    assertThat(latestFrom(backup)).isEqualTo(29_000);
+    assertThat(headsRead).hasValueLessThan(400);
+  }
+
+  @Test
+  @Timeout(30)
+  void aStopOfYearsIsCrossedAtOnce() throws IOException {
+    int later = 2_000_000_000;
+    for (int shard : List.of(0, 100)) {
+      shipEach(shard, shard, 2, 5);
+      Mark resumed = new Mark(0, 6, 1000L * later, 1000L * later);
+      Segment.Link link = new Segment.Link(shard, markAt(5), resumed, 0, false);
+      ship(shard, List.of(new Segment(link, List.of(new byte[1]))));
+    }
+
+    assertThat(latestFrom(backup)).isEqualTo(1000L * later);
+    assertThat(at(later - 100, false).time()).isEqualTo(1000L * (later - 100));
+  }
+
+  @Test
+  void anAuditReadsEachHeadOnceAndFindsAnObjectThatWentSince() throws IOException {
+    shipEach(1, 0, 2, 100);
+    shipEach(2, 100, 2, 100);
+    ArchiveAudit audit = new ArchiveAudit();
+    assertThat(audit.reachOf(bucket, 50_000)).isEqualTo(50_000);
+    assertThat(audit.reachOf(bucket, 50_000)).isEqualTo(50_000);
+    assertThat(audit.reachOf(bucket, 90_000)).isEqualTo(90_000);
+    assertThat(headsRead).hasValueLessThan(190);
+
+    lose("archive/", 30);
+
+    assertThat(audit.reachOf(bucket, 100_000)).isEqualTo(29_000).isEqualTo(latestFrom(backup));
+  }
+
+  @Test
+  void anAuditFindsABackupThatHasLostAFileOrItsList() throws IOException {
+    List<Shard> shards = base.stream().map(cut -> new Shard(cut, List.of("a"))).toList();
+    var unused = bucket.write(Instant.EPOCH, new Contents(7, bucket.read(backup).origin(), shards));
+    objects.put("files/a", new byte[1]);
+    ArchiveAudit audit = new ArchiveAudit();
+    assertThat(audit.reachOf(bucket, 1000)).isEqualTo(1000);
+
+    objects.remove("files/a");
+    assertThat(audit.reachOf(bucket, 1000)).isZero();
+    objects.clear();
+    assertThat(audit.reachOf(bucket, 1000)).isZero();
+  }
+
   private final class Counting implements ObjectStore {
     @Override
     public List<String> list(String start) {
-      return objects.keySet().stream().filter(path -> path.startsWith(start)).toList();
+      return List.copyOf(objects.subMap(start, start + "~").keySet());
     }
 
     @Override
@@ -243,11 +349,12 @@ class ArchiveReadingTest {
     @Override
     public InputStream get(String path, String label) {
       downloaded.addAndGet(path.startsWith("archive/") ? 1 : 0);
-      return getStart(path, label);
+      return new ByteArrayInputStream(objects.get(path));
     }
 
     @Override
     public InputStream getStart(String path, String label) {
+      headsRead.incrementAndGet();
       return new ByteArrayInputStream(objects.get(path));
     }
 

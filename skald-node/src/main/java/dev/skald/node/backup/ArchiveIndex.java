@@ -1,0 +1,119 @@
+package dev.skald.node.backup;
+
+import dev.skald.core.archive.Shipment;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The objects under {@code heads/}. Each has the heads of what one node added to the archive in one
+ * <b>period</b>, so that a plan needs far fewer requests. They are only copies: the archive's own
+ * listing says which objects exist, and a head that is not here is read from its object.
+ */
+final class ArchiveIndex {
+  /** An object belongs to the period of its last cut. */
+  static final long PERIOD_MILLIS = 20_000;
+
+  private static final String FOLDER = "heads/";
+
+  private final ObjectStore objects;
+
+  /** The heads that have yet to be written, by the start of their period. */
+  private final NavigableMap<Long, Map<String, Shipment>> unwritten = new TreeMap<>();
+
+  ArchiveIndex(ObjectStore objects) {
+    this.objects = objects;
+  }
+
+  static long periodOf(long cut) {
+    return cut - cut % PERIOD_MILLIS;
+  }
+
+  void note(String name, Shipment head) {
+    unwritten
+        .computeIfAbsent(periodOf(Shipment.lastCutOf(name)), first -> new LinkedHashMap<>())
+        .put(name, head);
+  }
+
+  /** Writes all but the latest period. One that fails is not tried again. */
+  void writeEnded() throws IOException {
+    while (unwritten.size() > 1) {
+      Map.Entry<Long, Map<String, Shipment>> ended = unwritten.pollFirstEntry();
+      String salt = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+      String path = startOf(ended.getKey()) + "-" + salt;
+      objects.put(
+          path,
+          path,
+          to -> {
+            DataOutputStream out = new DataOutputStream(new BufferedOutputStream(to));
+            out.writeInt(ended.getValue().size());
+            for (Map.Entry<String, Shipment> head : ended.getValue().entrySet()) {
+              out.writeUTF(head.getKey());
+              head.getValue().writeTo(out);
+            }
+            out.flush();
+          });
+    }
+  }
+
+  /** The heads that it has of the period which begins then, by their objects' names. */
+  Map<String, Shipment> read(long period) throws IOException {
+    Map<String, Shipment> heads = new HashMap<>();
+    try (Requests<Map<String, Shipment>> requests = new Requests<>(heads::putAll)) {
+      for (String path : objects.list(startOf(period))) {
+        requests.add(path, this::headsIn);
+      }
+      requests.finish();
+    }
+    return heads;
+  }
+
+  private Map<String, Shipment> headsIn(String path) {
+    try (DataInputStream in =
+        new DataInputStream(new BufferedInputStream(objects.get(path, path)))) {
+      Map<String, Shipment> heads = new HashMap<>();
+      for (int left = in.readInt(); left > 0; left--) {
+        heads.put(in.readUTF(), Shipment.read(in));
+      }
+      return heads;
+    } catch (IOException unreadable) {
+      return Map.of(); // The objects themselves will tell.
+    }
+  }
+
+  /** Deletes the periods that end before that cut. */
+  void deleteUpTo(long cut) throws IOException {
+    String kept = startOf(periodOf(cut));
+    try (Requests<String> requests = new Requests<>(deleted -> {})) {
+      objects.list(
+          FOLDER,
+          FOLDER,
+          path -> {
+            boolean old = path.compareTo(kept) < 0;
+            if (old && path.matches(FOLDER + "[0-9]{15}-[0-9a-f]{16}")) {
+              requests.add(path, this::delete);
+            }
+            return old;
+          });
+      requests.finish();
+    }
+  }
+
+  private String delete(String path) throws IOException {
+    objects.delete(path);
+    return path;
+  }
+
+  private static String startOf(long period) {
+    return FOLDER + Shipment.namesFrom(period);
+  }
+}
