@@ -30,8 +30,33 @@ The planner ran over a made-up store in memory, with a day's names of 600 hosts 
 | 180 | 108,001 | 108,000 | 3.5 s | 208 KB |
 | 1,800 | 1,080,001 | 1,080,000 | 30.5 s | 208 KB |
 
+## An index of the heads
+
+That still took a request for each object since the backup, and listed them a page after another. A million take about 11 minutes at 20 ms each, 32 at a time.
+
+From format 7, each node copies the heads that it shipped in a period of 20 s into one object under `heads/`, which adds 5% to its puts. The planner reads six periods at once. It lists each period's objects, takes their heads from the index, and reads any that the index lacks. So the index is only a cache: it can't hide a lost object, and its own loss costs only time.
+A period with up to 128 objects is read directly, so a small cluster still leaves out an object whose head is damaged. A large one finds that when it downloads, and says which `--at` avoids it.
+
+The planner no longer reads heads beyond a gap. If a chain falls behind, it looks ahead by name alone for an object that begins early enough, so a broken archive takes no more memory than a whole one.
+
+| rejected | why |
+| --- | --- |
+| Merge a period's links into one for each shard | Two leaders' merged links overlap, and no longer join by their marks. |
+| Plan from the last few seconds alone, and let each node check its chains | A lost object would fail some nodes halfway, where now the plan stops before it. |
+| One index, written by the directory's leader | A restore would depend on that node's having kept up. |
+
+These runs used a made-up store of 600 hosts and 1,800 shards, which waits 20 ms for a get and 100 ms for a page of 1,000 names. It has no HTTP, XML or cipher, whose CPU a real store adds. The heap was 192 MiB. Each is one run, all at once on a machine with a load of about 70 on 32 cores.
+
+| Plan | Pages | Gets | Time |
+| --- | --- | --- | --- |
+| 180 s after the backup, in a day's archive, with no index | 127 | 108,000 | 24.6 s |
+| The same with the index | 127 | 6,000 | 9.1 s |
+| 1,800 s after it | 1,261 | 54,600 | 44.6 s |
+| The latest second, 1,819 s after it, whose last period has no index yet | 1,280 | 66,000 | 53.7 s |
+| The same, with an object lost after 59 s | 1,170 | 5,400 | 116.6 s |
+
 ## Left
 
-- **The aim of a plan within a minute is missed on a real store.** It still takes a request for each object since the backup, 32 at a time. At 20 ms each, a million take about 11 minutes. Ending that needs an index of the heads.
-- If one shard's chain is broken, the others' later steps stay in memory, and a refusal lists to the archive's end.
+- The time still grows with the interval between backups, so the minute holds for half an hour of 600 hosts. It has not been measured on a real store of that size.
+- A plan that meets a real gap lists on to the archive's end, a page at a time. So does each node's download, up to its second.
 - The plan has about 115 bytes for each shard of the cluster, so a Secret holds some 9,000.

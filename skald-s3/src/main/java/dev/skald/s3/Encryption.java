@@ -9,6 +9,7 @@ import com.google.crypto.tink.streamingaead.AesGcmHkdfStreamingKey;
 import com.google.crypto.tink.streamingaead.PredefinedStreamingAeadParameters;
 import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
 import com.google.crypto.tink.util.SecretBytes;
+import dev.skald.node.backup.BackupCipher;
 import dev.skald.node.backup.ObjectStore.UndecryptableException;
 import java.io.EOFException;
 import java.io.FilterInputStream;
@@ -20,7 +21,7 @@ import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 
 /** Tink's streaming AES-256-GCM, which derives a key for each object from the operator's. */
-final class Encryption {
+final class Encryption implements BackupCipher {
   private final StreamingAead cipher;
 
   @AccessesPartialKey
@@ -37,8 +38,8 @@ final class Encryption {
     }
   }
 
-  /** What is written can be decrypted only once the stream has been closed. */
-  OutputStream encrypt(OutputStream to, String label) throws IOException {
+  @Override
+  public OutputStream encrypt(OutputStream to, String label) throws IOException {
     try {
       return cipher.newEncryptingStream(to, label.getBytes(UTF_8));
     } catch (GeneralSecurityException e) {
@@ -46,11 +47,9 @@ final class Encryption {
     }
   }
 
-  /**
-   * Reading throws {@link UndecryptableException} only if the bytes are wrong, and never if {@code
-   * from} has failed to give all {@code size} of them. {@code name} is for messages.
-   */
-  InputStream decrypt(InputStream from, long size, String label, String name) throws IOException {
+  @Override
+  public InputStream decrypt(InputStream from, long size, String label, String name)
+      throws IOException {
     try {
       return new Plain(
           cipher.newDecryptingStream(new Source(from, size), label.getBytes(UTF_8)), name);

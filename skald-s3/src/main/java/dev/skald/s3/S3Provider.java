@@ -1,5 +1,6 @@
 package dev.skald.s3;
 
+import dev.skald.node.backup.BackupCipher;
 import dev.skald.node.backup.BucketAccess;
 import dev.skald.node.backup.ObjectStore;
 import java.time.Duration;
@@ -60,6 +61,11 @@ public final class S3Provider implements ObjectStore.Provider {
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .build();
     return new S3Store(client, access.address(), encryption);
+  }
+
+  @Override
+  public BackupCipher cipher(String key) {
+    return new Encryption(key);
   }
 
   /** A restore makes up to a million requests, and must outlast a store that refuses some. */

@@ -3,9 +3,11 @@ package dev.skald.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.model.json.Json;
+import dev.skald.node.security.Secrets;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -101,6 +103,55 @@ class BackupTest {
     }
     aCopyForReadingCanNeverCallOut(backups, key);
     aDamagedBackupLeavesNoCluster(backups, key);
+  }
+
+  @Test
+  void aFolderWithAKeyShowsNoDataAndMendsItself() throws Exception {
+    Path backups = temp.resolve("backups");
+    String key = "--key-file=" + keyFile("right", "5c");
+    String sku = "a-name-that-must-stay-secret";
+    try (RealCluster old = RealCluster.up(temp.resolve("old"), "--nodes=1", "--shards=2")) {
+      old.call("stock/" + sku + "/restock", "{'quantity':10}");
+      Cli.succeed("backup", "--dir", old.dir(), "--to", backups);
+      assertThat(textIn(backups)).as("with no key").contains("rocksdb.");
+      Cli.succeed("backup", "--dir", old.dir(), "--to", backups, "--keep=1", key);
+      assertThat(textIn(backups)).doesNotContain(sku, "rocksdb.");
+      assertThat(Cli.run("backup", "--dir", old.dir(), "--to", backups).err())
+          .contains("is encrypted");
+
+      for (Path file : files(backups.resolve("files"))) {
+        Files.write(file, new byte[1], StandardOpenOption.APPEND);
+      }
+      assertThat(Cli.run("backup", "--dir", old.dir(), "--to", backups, key).out())
+          .contains("is damaged, and is copied again");
+      assertThat(textIn(old.dir().resolve("run"))).doesNotContain("rocksdb.");
+    }
+
+    Path dir = temp.resolve("restored");
+    String wrong = "--key-file=" + keyFile("wrong", "6d");
+    assertThat(Cli.run("restore", "--from", backups, "--dir", dir).err()).contains("--key-file");
+    assertThat(Cli.run("restore", "--from", backups, "--dir", dir, wrong).err())
+        .contains("--key-file");
+    Cli.succeed("restore", "--from", backups, "--dir", dir, "--port", RealCluster.freePorts(), key);
+    try (RealCluster restored = new RealCluster(dir)) {
+      Cli.succeed("up", "--dir", dir);
+      assertThat(restored.state("stock/" + sku).path("available").asInt()).isEqualTo(10);
+    }
+  }
+
+  private Path keyFile(String name, String digits) throws Exception {
+    Secrets.write(temp.resolve(name), digits.repeat(32) + "\n");
+    return temp.resolve(name);
+  }
+
+  private static String textIn(Path folder) throws Exception {
+    StringBuilder text = new StringBuilder();
+    try (Stream<Path> all = Files.walk(folder)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        text.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+      }
+    }
+    return text.toString();
   }
 
   private void aCopyForReadingCanNeverCallOut(Path backups, String key) throws Exception {

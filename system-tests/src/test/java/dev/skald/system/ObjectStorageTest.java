@@ -227,7 +227,7 @@ class ObjectStorageTest {
         .contains("no such bucket");
     assertThat(run("restore", "--dir", dir, "--from=s3://absent").err()).contains("no such bucket");
     assertThat(restore("on", dir).err()).contains("holds no backup");
-    assertThat(run("backup", "--dir", old, "--to", dir).err()).contains("not encrypted");
+    assertThat(run("backup", "--dir", old, "--to", dir).err()).contains("only with s3://");
     assertThat(dir).doesNotExist();
   }
 

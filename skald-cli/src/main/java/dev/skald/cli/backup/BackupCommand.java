@@ -22,6 +22,7 @@ import dev.skald.node.config.ConfigException;
 import dev.skald.node.config.NodeConfig;
 import dev.skald.node.setup.FoundedMark;
 import dev.skald.node.storage.StoreCheck;
+import dev.skald.node.storage.folder.Folders;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -105,10 +106,15 @@ public final class BackupCommand extends FolderCommand {
   }
 
   private void toFolder(ClusterFile cluster, Path path) throws IOException, InterruptedException {
-    bucketOptions.requireNone();
-    try (BackupFolder folder = BackupFolder.forWriting(path);
+    try (BackupFolder folder = BackupFolder.forWriting(path, bucketOptions.folderKey());
         DirectoryClient directory = new DirectoryClient(cluster, plainHttp)) {
       requireSameCluster(folder, cluster);
+      if (!folder.encrypts() && folder.wasEncrypted()) {
+        throw new ConfigException(
+            "The last backup in "
+                + path
+                + " is encrypted. Give --key-file, or choose another folder");
+      }
       sweep(folder);
       directory.requireSupportedFormat();
       try {
@@ -202,6 +208,9 @@ public final class BackupCommand extends FolderCommand {
               + format
               + ", which this release can't read. Use the skald command of the cluster's release");
     }
+    if (folder.encrypts() && format < Format.V7) {
+      throw new ConfigException("--key-file needs format 7 for a folder. Finish the upgrade first");
+    }
     List<List<Path>> code = RunningCode.of(cluster, running);
     if (code.isEmpty()) {
       warn(
@@ -243,10 +252,17 @@ public final class BackupCommand extends FolderCommand {
 
   private List<BackupStore.Shard> copy(KeptCut cut, CutClient client, BackupFolder folder)
       throws IOException {
+    // Each folder has its own, in which a backup that was killed may have left plain files.
+    String place = Integer.toHexString(folder.root().toRealPath().hashCode());
+    Path scratch = dir.resolve("run").resolve("backup-" + place);
+    if (folder.encrypts()) {
+      Folders.delete(scratch);
+    }
     try (StoreCheck check = new StoreCheck(folder.root())) {
       return cut.copy(
           its ->
-              new CutCopier(new CutFiles(client, its, rate), folder, check, this::say, copied)
+              new CutCopier(
+                      new CutFiles(client, its, rate), folder, scratch, check, this::say, copied)
                   .copyAll(),
           this::say);
     }

@@ -5,8 +5,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.skald.node.backup.BackupStore;
 import dev.skald.node.backup.Keeping;
+import dev.skald.node.config.ConfigException;
 import dev.skald.node.security.Secrets;
 import dev.skald.node.storage.folder.Folders;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -23,16 +26,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Backups in a folder of this machine. */
 final class BackupFolder extends BackupStore {
+  private static final int BUFFER_BYTES = 256 << 10;
+
   private final Path root;
   private final @Nullable FileChannel lock;
 
-  private BackupFolder(Path root, @Nullable FileChannel lock) {
+  private final @Nullable FolderKey key;
+
+  private BackupFolder(Path root, @Nullable FileChannel lock, @Nullable FolderKey key) {
+    this.key = key;
     this.root = root;
     this.lock = lock;
   }
 
-  /** Makes the folder if need be. Only one backup at a time may write to it. */
   static BackupFolder forWriting(Path root) throws IOException {
+    return forWriting(root, null);
+  }
+
+  /** Makes the folder if need be. Only one backup at a time may write to it. */
+  static BackupFolder forWriting(Path root, @Nullable FolderKey key) throws IOException {
     Folders.createPrivate(root);
     FileChannel lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
     try {
@@ -46,19 +58,24 @@ final class BackupFolder extends BackupStore {
     Folders.createPrivate(root.resolve(FILES));
     Folders.createPrivate(root.resolve(LISTS));
     Folders.sync(root);
-    return new BackupFolder(root, lock);
+    return new BackupFolder(root, lock, key);
   }
 
   /** Takes no lock, so the folder may be read-only. */
-  static BackupFolder forReading(Path root) {
-    return new BackupFolder(root, null);
+  static BackupFolder forReading(Path root, @Nullable FolderKey key) {
+    return new BackupFolder(root, null, key);
   }
 
-  /** The cluster that these are backups of. One that is damaged must not stop the next. */
+  /** The cluster that these are backups of. */
   Optional<String> cluster() throws IOException {
+    return latestReadable().map(backup -> backup.origin().cluster());
+  }
+
+  /** One that is damaged must not stop the next. */
+  private Optional<Contents> latestReadable() throws IOException {
     for (String name : names().reversed()) {
       try {
-        return Optional.of(read(name).origin().cluster());
+        return Optional.of(read(name));
       } catch (IOException damaged) {
         // An earlier one may tell.
       }
@@ -85,25 +102,67 @@ final class BackupFolder extends BackupStore {
     Folders.move(draft, file(name));
   }
 
-  /** Adds a file of this machine, unless an intact copy is there, and gives its name. */
-  String add(Path source) throws IOException {
-    String name = hashOf(source);
-    if (!Files.exists(file(name)) || !isIntact(name)) {
-      Path draft = draft();
-      try (OutputStream out = Files.newOutputStream(draft)) {
-        Files.copy(source, out);
-      }
-      if (!hashOf(draft).equals(name)) {
-        throw new IOException(source + " changed while it was copied");
-      }
-      keep(draft, name);
-    }
-    return name;
+  /** Whether the latest backup that can be read is encrypted. */
+  boolean wasEncrypted() throws IOException {
+    return latestReadable().filter(FolderKey::isEncrypted).isPresent();
   }
 
-  private boolean isIntact(String name) {
-    try {
-      return hashOf(file(name)).equals(name);
+  boolean encrypts() {
+    return key != null;
+  }
+
+  /** The name that it gives to a file with that hash. */
+  String nameOf(String hash) {
+    return key == null ? hash : hash + key.ending();
+  }
+
+  /** With a key, plain copies lie under {@code scratch} meanwhile, and never in the folder. */
+  PlainFiles plainFiles(Path scratch) throws IOException {
+    return key != null
+        ? new DecryptedFiles(this, scratch)
+        : new PlainFiles() {
+          @Override
+          public Path file(String hash) {
+            return BackupFolder.this.file(hash);
+          }
+
+          @Override
+          public Path draft() throws IOException {
+            return BackupFolder.this.draft();
+          }
+
+          @Override
+          public void keep(Path draft, String hash) throws IOException {
+            BackupFolder.this.keep(draft, hash);
+          }
+        };
+  }
+
+  /** Adds a file of this machine, unless an intact copy is there, and gives its name. */
+  String add(Path source) throws IOException {
+    String hash = hashOf(source);
+    if (!isIntact(hash)) {
+      copyIn(source, hash);
+      if (!isIntact(hash)) {
+        throw new IOException(source + " changed while it was copied");
+      }
+    }
+    return nameOf(hash);
+  }
+
+  void copyIn(Path source, String hash) throws IOException {
+    String name = nameOf(hash);
+    Path draft = draft();
+    try (OutputStream file = new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES);
+        OutputStream out = key == null ? file : key.cipher().encrypt(file, pathOfFile(name))) {
+      Files.copy(source, out);
+    }
+    keep(draft, name);
+  }
+
+  private boolean isIntact(String hash) {
+    try (InputStream in = openFile(nameOf(hash))) {
+      return hashOf(in).equals(hash);
     } catch (IOException unreadable) {
       return false;
     }
@@ -142,7 +201,18 @@ final class BackupFolder extends BackupStore {
 
   @Override
   protected InputStream open(String path) throws IOException {
-    return Files.newInputStream(root.resolve(path));
+    Path file = root.resolve(path);
+    if (!path.startsWith(FILES) || !FolderKey.isEncrypted(path)) {
+      return Files.newInputStream(file);
+    } else if (key == null || !path.endsWith(key.ending())) {
+      throw new ConfigException(
+          "That backup in "
+              + root
+              + " is encrypted. Give --key-file the key that it was taken with");
+    }
+    long size = Files.size(file);
+    InputStream stored = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES);
+    return key.cipher().decrypt(stored, size, path, file.toString());
   }
 
   @Override

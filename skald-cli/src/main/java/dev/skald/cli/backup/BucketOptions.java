@@ -34,11 +34,11 @@ final class BucketOptions {
     return secrets.accessTo(new BucketAddress(bucket.url(), endpoint, where));
   }
 
-  /** Nobody may think that a folder has been encrypted. */
-  void requireNone() {
-    if (endpoint != null || region != null || secrets.given()) {
-      throw new ConfigException(
-          "--endpoint, --region, --key-file and --credentials-file go only with s3://. Backups in a folder are not encrypted");
+  /** The only one of these that a folder takes, if it is given. */
+  @Nullable FolderKey folderKey() {
+    if (endpoint != null || region != null || secrets.hasCredentials()) {
+      throw new ConfigException("--endpoint, --region and --credentials-file go only with s3://");
     }
+    return secrets.folderKey();
   }
 }

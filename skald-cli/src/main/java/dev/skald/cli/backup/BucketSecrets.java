@@ -11,7 +11,8 @@ final class BucketSecrets {
   @Option(
       names = "--key-file",
       paramLabel = "FILE",
-      description = "For a bucket: the encryption key. Default: the variable SKALD_BACKUP_KEY.")
+      description =
+          "The encryption key. A bucket needs one, which may be in SKALD_BACKUP_KEY instead.")
   private @Nullable Path key;
 
   @Option(
@@ -21,8 +22,12 @@ final class BucketSecrets {
           "For a bucket: lines AWS_ACCESS_KEY_ID=... and AWS_SECRET_ACCESS_KEY=... Default: those variables.")
   private @Nullable Path credentials;
 
-  boolean given() {
-    return key != null || credentials != null;
+  boolean hasCredentials() {
+    return credentials != null;
+  }
+
+  @Nullable FolderKey folderKey() {
+    return key == null ? null : FolderKey.read(key);
   }
 
   BucketAccess accessTo(BucketAddress address) {

@@ -28,6 +28,7 @@ final class CutCopier {
 
   private final CutFiles cuts;
   private final BackupFolder folder;
+  private final Path scratch;
   private final StoreCheck check;
   private final Consumer<String> say;
   private final AtomicLong copied;
@@ -36,11 +37,13 @@ final class CutCopier {
   CutCopier(
       CutFiles cuts,
       BackupFolder folder,
+      Path scratch,
       StoreCheck check,
       Consumer<String> say,
       AtomicLong copied) {
     this.cuts = cuts;
     this.folder = folder;
+    this.scratch = scratch;
     this.check = check;
     this.say = say;
     this.copied = copied;
@@ -51,25 +54,30 @@ final class CutCopier {
   }
 
   private List<String> copy(ShardCut cut) throws IOException {
-    List<String> files = new ArrayList<>();
-    for (int part = 0; part < cut.parts().size(); part++) {
-      files.add(copy(cut, part));
+    try (PlainFiles plain = folder.plainFiles(scratch)) {
+      List<String> names = new ArrayList<>();
+      List<Path> files = new ArrayList<>();
+      for (int part = 0; part < cut.parts().size(); part++) {
+        String hash = copy(cut, part, plain);
+        names.add(folder.nameOf(hash));
+        files.add(plain.file(hash));
+      }
+      try {
+        check.verifyStore(cut.parts(), files);
+      } catch (IOException e) {
+        throw damagedCopy(cut, e);
+      }
+      return names;
     }
-    try {
-      check.verifyStore(cut.parts(), files.stream().map(folder::file).toList());
-    } catch (IOException e) {
-      throw damagedCopy(cut, e);
-    }
-    return files;
   }
 
-  private String copy(ShardCut cut, int number) throws IOException {
+  private String copy(ShardCut cut, int number, PlainFiles plain) throws IOException {
     Store.Part part = cut.parts().get(number);
     String table = CutFiles.isTable(part) ? cuts.hashOf(cut, number) : null;
-    if (table != null && hasIntact(table)) {
+    if (table != null && hasIntact(table, plain)) {
       return table;
     }
-    Path draft = folder.draft();
+    Path draft = plain.draft();
     try {
       try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
         cuts.transfer(cut, number, bytes -> append(out, ByteBuffer.wrap(bytes)));
@@ -82,7 +90,7 @@ final class CutCopier {
         }
       }
       String name = table != null ? table : BackupStore.hashOf(draft);
-      folder.keep(draft, name);
+      plain.keep(draft, name);
       copied.addAndGet(part.size());
       return name;
     } finally {
@@ -104,13 +112,13 @@ final class CutCopier {
         "The copy of shard " + cut.shard() + " is damaged: " + cause.getMessage(), cause);
   }
 
-  private boolean hasIntact(String table) {
-    Path file = folder.file(table);
+  private boolean hasIntact(String table, PlainFiles plain) {
+    Path file = folder.file(folder.nameOf(table));
     try {
       if (!Folders.exists(file)) {
         return false;
       }
-      verify(file, table);
+      verify(plain.file(table), table);
       return true;
     } catch (IOException e) {
       say.accept(file + " is damaged, and is copied again. Check that disk.");

@@ -134,11 +134,11 @@ public final class RestoreCommand extends FolderCommand {
     if (source.copy == null && oneStop) {
       throw new ConfigException("--one-stop goes with --from-copy, and not with --from");
     }
-    if (!(source.backups instanceof BackupPlace.Bucket)) {
-      bucketOptions.requireNone();
-      if (at != null) {
-        throw new ConfigException("--at needs a bucket with a continuous archive: --from s3://...");
-      }
+    if (source.copy != null && bucketOptions.folderKey() != null) {
+      throw new ConfigException("--key-file goes with --from, and not with --from-copy");
+    }
+    if (at != null && !(source.backups instanceof BackupPlace.Bucket)) {
+      throw new ConfigException("--at needs a bucket with a continuous archive: --from s3://...");
     }
     requireEmpty();
     boolean whole = false;
@@ -167,7 +167,7 @@ public final class RestoreCommand extends FolderCommand {
   }
 
   private Restored fromFolder(Path from) throws IOException, InterruptedException {
-    try (BackupFolder folder = BackupFolder.forReading(from)) {
+    try (BackupFolder folder = BackupFolder.forReading(from, bucketOptions.folderKey())) {
       String chosen = choose(folder);
       return new Restored("backup " + chosen, restoreHere(folder.read(chosen), null, folder));
     }

@@ -405,11 +405,15 @@ public abstract class BackupStore implements AutoCloseable {
   }
 
   public static String hashOf(Path file) throws IOException {
-    try (DigestInputStream in =
-        new DigestInputStream(Files.newInputStream(file), Sha256.newDigest())) {
-      in.transferTo(OutputStream.nullOutputStream());
-      return HexFormat.of().formatHex(in.getMessageDigest().digest());
+    try (InputStream in = Files.newInputStream(file)) {
+      return hashOf(in);
     }
+  }
+
+  protected static String hashOf(InputStream bytes) throws IOException {
+    DigestInputStream in = new DigestInputStream(bytes, Sha256.newDigest());
+    in.transferTo(OutputStream.nullOutputStream());
+    return HexFormat.of().formatHex(in.getMessageDigest().digest());
   }
 
   /**

@@ -27,6 +27,8 @@ public interface ObjectStore extends AutoCloseable {
   /** What {@link ServiceLoader} finds. */
   interface Provider {
     ObjectStore open(BucketAccess access) throws IOException;
+
+    BackupCipher cipher(String key);
   }
 
   /** The bytes of a new object. */
@@ -42,13 +44,16 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   static ObjectStore open(BucketAccess access) throws IOException {
+    return provider().open(access);
+  }
+
+  static Provider provider() {
     return ServiceLoader.load(Provider.class, Provider.class.getClassLoader())
         .findFirst()
         .orElseThrow(
             () ->
                 new ConfigException(
-                    "Object storage needs dev.skald:skald-s3; add it to the application's dependencies"))
-        .open(access);
+                    "Object storage needs dev.skald:skald-s3; add it to the application's dependencies"));
   }
 
   /** The paths that start with {@code start}. */
