@@ -8,7 +8,7 @@
 
 The backup can't show whether the lost cluster confirmed the hold, or let it expire and sold the seat again. So holding it would have the second buyer's repeat refused, which is the same bug for another saga. A step in doubt that such an object refuses is therefore handed back to its saga, and tried again until the schedule has fired or been cancelled. Both histories then end as they did.
 
-That needs the second saga to outlast the schedule. Sagas had between no time and five minutes after `end-recovery`, by when their deadline had last been put off. They now have the full five.
+That needs the second saga to outlast the schedule. Sagas had between no time and five minutes after `end-recovery`, by when their deadline had last been put off. They now have the full five, and so has a saga whose step is handed back. I first forgot the repeats that come after `--same-course`, which timed out.
 
 **Cost.** About 14 bytes on such a schedule. An abandoned hold lasts until two minutes after the recovery. A saga's later step that reads the object sees it as if the schedule were late.
 

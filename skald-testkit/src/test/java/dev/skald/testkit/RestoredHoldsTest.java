@@ -105,6 +105,7 @@ class RestoredHoldsTest {
           "book",
           Ending.class,
           plan -> {
+            plan.deadline(Duration.ofSeconds(30));
             plan.step("hold", (ending, done) -> new Seat.Hold(ending).to("s"));
             plan.awaitSignal("paid", Boolean.class, Duration.ofHours(1));
             return plan.step("confirm", (ending, done) -> new Seat.Confirm().to("s"));
@@ -156,6 +157,20 @@ class RestoredHoldsTest {
 
     assertThat(statusOf("later")).isEqualTo("completed");
     assertThat(expiries()).isOne();
+  }
+
+  @Test
+  void soItDoesIfItIsRepeatedOnceTheClusterHasOpened() throws IOException {
+    restoreAmid(Ending.FREES);
+    cluster.time().runFor(60_000);
+    ask(new Request.ReleaseCalls(0, true));
+    cluster.time().runFor(1000);
+
+    book("later", Ending.FREES);
+    ask(Request.signal("book", "later", "paid", Json.write(true)));
+    cluster.time().runFor(180_000);
+
+    assertThat(statusOf("later")).isEqualTo("completed");
   }
 
   @Test

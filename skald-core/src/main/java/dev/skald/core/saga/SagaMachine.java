@@ -3,6 +3,7 @@ package dev.skald.core.saga;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.skald.core.backup.Restores;
 import dev.skald.core.call.CallIntake;
 import dev.skald.core.channel.Envelope;
 import dev.skald.core.channel.Outbox;
@@ -177,12 +178,14 @@ final class SagaMachine {
     proceed(saga);
   }
 
-  /** A step has come back unhandled, because it needs another build. */
+  /** A step has come back unhandled, because it needs another build or awaits a held schedule. */
   void deferred(RunningSaga saga, int index, SagaStore.Detail step, String reason) {
     if (saga.branches.get(index).state() == Branch.State.PENDING) {
       store.putDetail(saga, index, step);
       tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
-      if (context.agreement().isDeploying(saga.branches.get(index).part(step.name()))) {
+      if (context.restores.holdsSchedulesOfSteps(saga.epoch, context.now())) {
+        awaitUpgrade(saga, index, context.now() + Restores.GRACE_MILLIS); // So it outlasts that.
+      } else if (context.agreement().isDeploying(saga.branches.get(index).part(step.name()))) {
         awaitUpgrade(saga, index, saga.branches.get(index).time);
       }
       proceed(saga);

@@ -76,8 +76,10 @@ final class ArchiveWatch {
 
   private Optional<?> audit(long claimed) {
     long began = Attempts.millis();
+    long rest = REST_MILLIS;
     try (BackupBucket bucket = connector.open()) {
       long found = audit.reachOf(bucket, claimed);
+      rest = Math.max(rest, 10 * (Attempts.millis() - began));
       if (found < claimed) {
         LOG.warn(
             "The bucket has lost objects, so it can be restored to {} and not to {}. A backup will be taken. Check its lifecycle rules.",
@@ -89,8 +91,7 @@ final class ArchiveWatch {
     } catch (IOException | RuntimeException e) {
       LOG.warn("The archive could not be checked: {}", e.getMessage());
     } finally {
-      long now = Attempts.millis();
-      auditAt = now + Math.max(REST_MILLIS, 10 * (now - began));
+      auditAt = Attempts.millis() + rest;
     }
     return Optional.empty();
   }
