@@ -78,16 +78,16 @@ final class ArchiveIndex {
   }
 
   private Map<String, Shipment> headsIn(String path) {
+    Map<String, Shipment> heads = new HashMap<>();
     try (DataInputStream in =
         new DataInputStream(new BufferedInputStream(objects.get(path, path)))) {
-      Map<String, Shipment> heads = new HashMap<>();
       for (int left = in.readInt(); left > 0; left--) {
         heads.put(in.readUTF(), Shipment.read(in));
       }
-      return heads;
     } catch (IOException unreadable) {
-      return Map.of(); // The objects themselves will tell.
+      // The rest are read from their own objects.
     }
+    return heads;
   }
 
   /** Deletes the periods that end before that cut. */
