@@ -19,7 +19,7 @@
 | Have the release look at the bucket | The restored nodes have no credentials for it. |
 | Ask the peers' ports, whose certificates name the cluster | A single node has none. |
 
-**Cost.** Up to 3 s at the first release, and at a restore from a bucket, if the old addresses swallow packets. 2.5 s at a restore of an archive.
+**Cost.** Up to 3 s at the first release, and at a restore from a bucket, if the old addresses swallow packets. 2.5 s and some 50 listings at a restore of an archive. The search for its end first never finished on a made-up store that ignored where a listing should start.
 
 **Left.** A cluster that is cut off or paused looks like a lost one, and a restore must go on beside that. A node that was added to the restored cluster has no file. A second copy of the same backup is not seen.
 

@@ -106,15 +106,13 @@ public final class Archive {
     return false;
   }
 
-  /** 0 if it is empty. A store lists only forwards, so it bisects. */
+  /** 0 if it is empty. A store lists only forwards, so it searches by strides. */
   private long lastCut() throws IOException {
-    long known = firstCutFrom(0);
-    long beyond = 2 * known;
-    while (beyond - known > 1 && firstCutFrom(known + 1) > 0) {
-      long middle = (known + beyond) / 2;
-      long found = firstCutFrom(middle);
+    long known = 0;
+    for (long stride = 1; stride > 0; ) {
+      long found = firstCutFrom(known + stride);
       known = Math.max(known, found);
-      beyond = found > 0 ? beyond : middle;
+      stride = found > 0 ? stride * 4 : stride / 4;
     }
     return known;
   }
@@ -123,7 +121,7 @@ public final class Archive {
   long firstCutFrom(long cut) throws IOException {
     long[] found = {0};
     listFrom(Shipment.namesFrom(cut), name -> (found[0] = Shipment.lastCutOf(name)) == 0);
-    return found[0];
+    return found[0] >= cut ? found[0] : 0; // A search must end even if a store ignores its start.
   }
 
   InputStream open(String name) throws IOException {
