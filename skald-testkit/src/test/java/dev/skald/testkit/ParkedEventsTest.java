@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Parking an event changes neither its order nor the outcome of other work. */
@@ -61,6 +63,22 @@ class ParkedEventsTest {
           throw new IllegalStateException("too early");
         }
         return new Show(show.seats, Stream.concat(show.seated.stream(), Stream.of(who)).toList());
+      }
+    }
+
+    @Exposed
+    public record Queue(String who) implements Event<Show> {
+      @Override
+      public Show apply(Show show, Turn<Show> turn) {
+        turn.send(new Stand(who), "gala");
+        return show;
+      }
+    }
+
+    public record Stand(String who) implements Event<Show> {
+      @Override
+      public Show apply(Show show, Turn<Show> turn) throws Refusal {
+        return new Seat(who).apply(show, turn);
       }
     }
 
@@ -185,6 +203,58 @@ class ParkedEventsTest {
     assertThat(seated()).containsExactly("zoe", "max", "thrower", "a", "b");
     assertThat(stalled()).doesNotContain("gala");
     assertNothingIsParked();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "slow bob"})
+  void aRetriedEventThatIsPausedHoldsUpOnlyItsSender(String bob) {
+    queue("bob", bob + 1);
+    askForSeats("zoe", 1);
+    queue("zoe", "zoe's friend");
+    queue("bob", bob + 2);
+    askForSeats("ada", 1);
+    List.of("a", "b", "c", "d").forEach(this::addSeats);
+    seating(Request.Pause.Verb.PAUSE);
+    ask(Request.retry("show", "gala"));
+    queue("bob", bob + 3);
+    queue("ada", "ada's friend");
+    assertThat(seated()).containsExactly(bob + 1, bob + 2, bob + 3);
+    assertThat(stalled()).contains("is paused");
+    cluster.node(0).crash();
+    cluster.node(0).start();
+    start();
+    ask(Request.retry("show", "gala"));
+
+    seating(Request.Pause.Verb.RESUME);
+    cluster.time().runFor(20_000);
+
+    assertThat(seated().subList(3, 7))
+        .containsExactly("zoe", "zoe's friend", "ada", "ada's friend");
+    assertThat(stalled()).doesNotContain("gala");
+    assertNothingIsParked();
+  }
+
+  @Test
+  void norDoesOneThatIsBehindAPausedEventOfItsSender() {
+    queue("zoe", "zoe's friend");
+    queue("bob", "bob");
+    List.of("a", "b").forEach(this::addSeats);
+    seating(Request.Pause.Verb.PAUSE);
+    askForSeats("zoe", 1);
+    ask(Request.retry("show", "gala"));
+    cluster.time().runFor(2000);
+    assertThat(seated()).containsExactly("bob");
+
+    seating(Request.Pause.Verb.RESUME);
+    cluster.time().runFor(30_000);
+
+    assertThat(seated()).containsExactly("bob", "zoe", "zoe's friend");
+    assertNothingIsParked();
+  }
+
+  private void queue(String sender, String who) {
+    ask(Request.invoke("show", sender, "queue", Json.write(new Show.Queue(who)), ""));
+    cluster.time().runFor(2000);
   }
 
   @Test

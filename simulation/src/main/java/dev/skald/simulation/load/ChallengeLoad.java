@@ -174,7 +174,20 @@ public final class ChallengeLoad implements Load {
         client.askOk(new Request.Dismiss(gate, row.path("refused").asString()));
       }
     }
+    boolean paused = !toRetry.isEmpty() && dice.chance(0.5);
+    if (paused) {
+      tellShards(Request.Pause.Verb.PAUSE);
+    }
     toRetry.forEach(gate -> client.askOk(new Request.Retry(gate)));
+    if (paused) {
+      tellShards(Request.Pause.Verb.RESUME);
+    }
+  }
+
+  private void tellShards(Request.Pause.Verb verb) {
+    for (ShardSpec shard : cluster.topology().shards()) {
+      client.askOk(new Request.Pause(shard.id(), verb, "gate", "parcel"));
+    }
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
 import dev.skald.model.catalog.Handler;
 import dev.skald.model.wire.Bytes;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Output;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ final class Events {
   private final ParkedMessages parking;
   private final Steps steps;
   private final RetriedEvents retries;
+  private final RetriedEvents pausedRetries;
 
   /** The object whose retried event last began a queue, and when that queue was made due. */
   private @Nullable Address retriedAt;
@@ -71,13 +73,17 @@ final class Events {
     this.outbox = outbox;
     this.parking = parking;
     this.steps = steps;
-    retries = new RetriedEvents(context.rows, parking);
+    retries = new RetriedEvents(context.rows, parking, RetriedEvents.ALL);
+    pausedRetries = new RetriedEvents(context.rows, parking, RetriedEvents.PAUSED);
   }
 
   void deliver(Envelope.Event event) {
     ObjectRow object = ObjectRow.load(context.rows, event.to());
     if (retries.anyFrom(object, event.from())) {
       retries.addLater(object, event);
+      throttleIfOverQuota(object, event);
+    } else if (pausedRetries.anyFrom(object, event.from())) {
+      pausedRetries.addLater(object, event);
       throttleIfOverQuota(object, event);
     } else {
       deliver(object, event, false);
@@ -88,6 +94,7 @@ final class Events {
     ObjectRow object = ObjectRow.load(context.rows, event.to());
     CodeName code = codeOf(event);
     if (retries.any(object)
+        || pausedRetries.any(object)
         || mustWait(event)
         || isPaused(event)
         || isWorthAwaiting(parking.find(object, event.from()))) {
@@ -257,8 +264,13 @@ final class Events {
 
   private void unpark(ParkedMessages.Queue queue) {
     Envelope.ForHandler message = parking.first(queue);
-    if (queue.from().equals(RetriedEvents.SENDER)) {
-      unparkRetried(queue, (Envelope.Event) Objects.requireNonNull(message));
+    if (queue.from().type().equals(RetriedEvents.ALL.type())) {
+      Envelope.Event event = (Envelope.Event) Objects.requireNonNull(message);
+      if (queue.from().equals(RetriedEvents.PAUSED)) {
+        unparkRetried(pausedRetries, queue, event);
+      } else if (!moveAsideIfPaused(queue, event)) {
+        unparkRetried(retries, queue, event);
+      }
       return;
     }
     if (message != null && slow.mustQueue(queue.to(), codeOf(message))) {
@@ -296,11 +308,43 @@ final class Events {
     parking.removeFirst(object, queue, next);
   }
 
+  /**
+   * Moves the first retried event to those that wait out a pause, if it has to follow them. While
+   * those are being handled after the pause, all retried events do.
+   */
+  private boolean moveAsideIfPaused(ParkedMessages.Queue queue, Envelope.Event event) {
+    ObjectRow object = ObjectRow.load(context.rows, queue.to());
+    Address sender = event.from();
+    boolean follows = pausedRetries.anyFrom(object, sender);
+    if (retries.firstWasRetried(queue, sender)) {
+      Envelope.ForHandler firstAside = pausedRetries.first(object);
+      boolean resumed = firstAside != null && !awaitsResume(object, firstAside);
+      if (!context.rows.writes(Format.V7) || !(follows || resumed || awaitsResume(object, event))) {
+        return false;
+      }
+      pausedRetries.add(object, event, context.passed());
+    } else if (follows) {
+      pausedRetries.addLater(object, event);
+    } else {
+      return false;
+    }
+    if (queue.failures() > 0) {
+      context.stalledWork.clear(queue.to(), StalledWork.Kind.EVENTS, sender.toString());
+    }
+    retries.removeFirst(object, queue, sender, context.passed());
+    return true;
+  }
+
+  private boolean awaitsResume(ObjectRow object, Envelope.ForHandler retried) {
+    ParkedMessages.Queue own = parking.find(object, retried.from());
+    return isPaused(retried) || (own != null && isPaused(parking.first(own)));
+  }
+
   /** Handles the first of an object's {@link RetriedEvents}, or moves it to its sender's queue. */
-  private void unparkRetried(ParkedMessages.Queue queue, Envelope.Event event) {
+  private void unparkRetried(RetriedEvents from, ParkedMessages.Queue queue, Envelope.Event event) {
     ObjectRow object = ObjectRow.load(context.rows, queue.to());
     ParkedMessages.Queue own = parking.find(object, event.from());
-    boolean retried = retries.firstWasRetried(queue, event.from());
+    boolean retried = from.firstWasRetried(queue, event.from());
     CodeName code = codeOf(event);
     Failure failure = null;
     if (own != null && retried && isWorthAwaiting(own)) {
@@ -327,7 +371,7 @@ final class Events {
     } else if (queue.failures() > 0) {
       context.stalledWork.clear(queue.to(), StalledWork.Kind.EVENTS, event.from().toString());
     }
-    retries.removeFirst(object, queue, event.from(), dueTime(code));
+    from.removeFirst(object, queue, event.from(), dueTime(code));
   }
 
   private void waitInLine(ParkedMessages.Queue queue, CodeName code) {
