@@ -269,6 +269,9 @@ class LateSchedulesTest {
       @Override
       public Plan apply(Plan plan, Turn<Plan> turn) {
         turn.signal(VISIT, visit, "over", true);
+        if (turn.key().equals("reprieved")) {
+          turn.cancel("termination");
+        }
         if (bills) {
           turn.send(new Bill("a"), "q");
         }
@@ -725,17 +728,53 @@ class LateSchedulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"190,v,false", "190,w,false", "190,v,true", "250,v,false"})
-  void norDoesASignal(int seconds, String visit, boolean bills) {
+  @CsvSource({"190,0", "250,0", "250,280000"})
+  void aSignalPassesTheDeletionThatItsSagaPutsOff(int seconds, int outageMillis) {
+    signalBehindADeletion(seconds, "v", false);
+    if (outageMillis > 0) {
+      stopFor(outageMillis);
+    }
+
+    assertThat(billsAfter(300_000)).isEqualTo("aaa!+x");
+    assertThat(stalled()).doesNotContain("schedule");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"190,w,false", "190,v,true"})
+  void unlessItIsAnotherSagasOrItsTurnAlsoBills(int seconds, String visit, boolean bills) {
+    signalBehindADeletion(seconds, visit, bills);
+
+    assertThat(billsAfter(300_000)).isEqualTo("aaa");
+    assertThat(billsOf("q")).isEmpty();
+    assertThat(stalled()).contains("schedule finish");
+  }
+
+  @Test
+  void aSingleBillBeforeThatSignalNeitherFiresNorHoldsIt() {
+    signalBehindADeletion(250, "v", false);
+    cluster.time().runFor(175_000);
+    send("use", new Plan.Use("late"));
+
+    assertThat(billsAfter(200_000)).isEqualTo("aaa/!+x");
+  }
+
+  @Test
+  void aSignalWaitsIfItsTurnWouldCancelTheDeletion() {
+    runToTenPastTheMinute();
+    send("term", new Plan.Term(0, "delete"), "reprieved");
+    ask(Request.start("visit", "v", Json.write("reprieved"), 0));
+    send("signalIn", new Plan.SignalIn(190, "v", false), "reprieved");
+    cluster.time().runFor(300_000);
+
+    assertThat(billsOf("reprieved")).isEqualTo("aaa");
+  }
+
+  private void signalBehindADeletion(int seconds, String visit, boolean bills) {
     ask(Request.start("visit", "w", Json.write("q"), 0));
     runToTenPastTheMinute();
     send("term", new Plan.Term(0, "delete"));
     ask(Request.start("visit", "v", Json.write("p"), 0));
     send("signalIn", new Plan.SignalIn(seconds, visit, bills));
-
-    assertThat(billsAfter(300_000)).isEqualTo("aaa");
-    assertThat(billsOf("q")).isEmpty();
-    assertThat(stalled()).contains("schedule finish");
   }
 
   @Test

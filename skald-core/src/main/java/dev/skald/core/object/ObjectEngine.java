@@ -62,7 +62,9 @@ public final class ObjectEngine {
     clients = new Invocations(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking, slow, held);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
-    firings = new Firings(context, turns, outbox, schedules, order, slow, spacing);
+    firings =
+        new Firings(
+            context, turns, outbox, schedules, order, slow, spacing, new WaitingDeletions(journal));
     turns.fireOwedThrough(new OwedFirings(context, order, firings, slow)::fireBefore);
   }
 
