@@ -15,6 +15,7 @@ import dev.skald.node.monitor.Tracing;
 import dev.skald.node.outbound.Blocking;
 import dev.skald.node.outbound.Callers;
 import dev.skald.node.peer.LoopTransport;
+import dev.skald.node.storage.folder.CrashReport;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
@@ -178,6 +179,11 @@ final class NodeLoop implements Loop {
   @Override
   public <T> Callable<T> inTrace(String trace, Callable<T> work) {
     return Tracing.contextOf(trace).wrap(work);
+  }
+
+  @Override
+  public <T> Callable<T> namingInCrashes(long work, Callable<T> code) {
+    return CrashReport.naming(work, code);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.skald.node.TestLoops.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.jna.Pointer;
 import dev.skald.api.Action;
 import dev.skald.api.App;
 import dev.skald.api.Attempt;
@@ -54,6 +55,7 @@ public class PoisonTest {
     EXITS,
     EXITS_IN_BLOCKING_CODE,
     HALTS,
+    CRASHES_IN_BLOCKING_CODE,
     LEAKS_FROM_OTHER_THREADS,
     LEAKS_IN_BLOCKING_CODE
   }
@@ -89,6 +91,7 @@ public class PoisonTest {
           case EXITS -> exit();
           case EXITS_IN_BLOCKING_CODE -> turn.call(new Lab.Analyse());
           case HALTS -> Runtime.getRuntime().halt(1);
+          case CRASHES_IN_BLOCKING_CODE -> turn.call(new Lab.Probe());
           case LEAKS_FROM_OTHER_THREADS -> CompletableFuture.runAsync(Lab::leak).join();
           case LEAKS_IN_BLOCKING_CODE -> turn.call(new Lab.Culture());
           case FILLS_THE_HEAP -> fill(held, Long.MAX_VALUE);
@@ -143,6 +146,13 @@ public class PoisonTest {
     static String leak() {
       while (LEAKED.add(new long[100])) {}
       return "";
+    }
+
+    public record Probe() implements Action<Lab, String> {
+      @Override
+      public CompletionStage<String> run(Lab lab, Attempt attempt) {
+        return attempt.blocking(() -> new Pointer(8).getString(0));
+      }
     }
 
     public record Culture() implements Action<Lab, String> {
@@ -208,7 +218,13 @@ public class PoisonTest {
 
   private Process launch(ClusterSetup.Node node) throws IOException {
     processes.add(
-        ProcessTest.launch(PoisonTest.class, node.config(), log(processes.size()), "-Xmx256m"));
+        ProcessTest.launch(
+            PoisonTest.class,
+            node.config(),
+            log(processes.size()),
+            "-Xmx256m",
+            "-XX:-CreateCoredumpOnCrash",
+            "-XX:ErrorFile=" + dir.resolve("crash%p")));
     return processes.getLast();
   }
 
@@ -327,7 +343,13 @@ public class PoisonTest {
 
   /** A supervisor starts each node again, and the client repeats its request. */
   @ParameterizedTest
-  @EnumSource(names = {"HALTS", "LEAKS_FROM_OTHER_THREADS", "LEAKS_IN_BLOCKING_CODE"})
+  @EnumSource(
+      names = {
+        "HALTS",
+        "CRASHES_IN_BLOCKING_CODE",
+        "LEAKS_FROM_OTHER_THREADS",
+        "LEAKS_IN_BLOCKING_CODE"
+      })
   void codeThatEndsItsProcessAtOnceStopsNoThirdNode(Poison poison) throws Exception {
     start(3, "30s");
     List<Process> running = new ArrayList<>(processes);

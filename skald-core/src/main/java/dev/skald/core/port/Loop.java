@@ -135,6 +135,11 @@ public interface Loop extends Executor {
     return work;
   }
 
+  /** Gives blocking {@code code} whose crash the next process finds noted as that work's. */
+  default <T> Callable<T> namingInCrashes(long work, Callable<T> code) {
+    return code;
+  }
+
   /** Gives what tells any other thread whether this one has called {@code System.exit}. */
   default BooleanSupplier watchForExit() {
     return () -> false;

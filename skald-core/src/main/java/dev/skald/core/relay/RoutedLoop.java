@@ -126,6 +126,11 @@ public record RoutedLoop(Loop loop, FramePaths paths) implements Loop {
   }
 
   @Override
+  public <T> Callable<T> namingInCrashes(long work, Callable<T> code) {
+    return loop.namingInCrashes(work, code);
+  }
+
+  @Override
   public BooleanSupplier watchForExit() {
     return loop.watchForExit();
   }

@@ -106,7 +106,8 @@ public final class FatalWork {
     page.put(keptSlot(work), work);
   }
 
-  private static int keptSlot(long work) {
+  /** Where to note work that is no longer running, so that it counts as if it were. */
+  public static int keptSlot(long work) {
     return SLOTS - 1 - Math.floorMod(work >> 1, SLOTS_KEPT);
   }
 
@@ -122,7 +123,7 @@ public final class FatalWork {
 
   /**
    * An attempt's continuations, which count as one piece of work, since the return of one clears no
-   * other. Its blocking code is noted only if it is seen to exit or to run out of memory: sound
+   * other. Its blocking code is noted only if it is seen to exit, crash or run out of memory: sound
    * calls are blocked whenever a busy node stops.
    */
   public final class Sequel {
@@ -139,11 +140,12 @@ public final class FatalWork {
     }
 
     public <T> Callable<T> blocking(Callable<T> code, Loop loop) {
+      Callable<T> named = loop.namingInCrashes(work, code);
       return () -> {
         BooleanSupplier exiting = loop.watchForExit();
         blocked.put(exiting, work);
         try {
-          return code.call();
+          return named.call();
         } catch (OutOfMemoryError exhausted) {
           keepNoted(work);
           throw exhausted;

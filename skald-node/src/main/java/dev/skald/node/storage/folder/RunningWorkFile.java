@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.skald.core.port.Storage;
+import dev.skald.core.usercode.FatalWork;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 public final class RunningWorkFile {
   private static final Logger LOG = LoggerFactory.getLogger(RunningWorkFile.class);
   private static final int BYTES = Storage.RUNNING_WORK_LONGS * Long.BYTES;
+
+  /** The page is followed by the id of the process that last mapped it, and the time of that. */
+  private static final int PROCESS_BYTES = 2 * Long.BYTES;
 
   /** Each change of a page takes new room on these, for lack of which a mapping raises SIGBUS. */
   private static final Set<String> COPY_ON_WRITE =
@@ -42,12 +46,27 @@ public final class RunningWorkFile {
     }
     try (FileChannel file = FileChannel.open(path, CREATE, READ, WRITE)) {
       // A write reports a lack of room as an exception, where the mapping would raise a signal.
-      ByteBuffer page = ByteBuffer.allocate(BYTES);
-      page.put(Channels.newInputStream(file).readNBytes(BYTES)).clear();
+      ByteBuffer page = ByteBuffer.allocate(BYTES + PROCESS_BYTES);
+      page.put(Channels.newInputStream(file).readNBytes(page.capacity())).clear();
+      noteCrash(page);
+      page.putLong(BYTES, ProcessHandle.current().pid());
+      page.putLong(BYTES + Long.BYTES, System.currentTimeMillis());
       while (page.hasRemaining()) {
         file.write(page, page.position());
       }
       return file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES).asLongBuffer();
+    }
+  }
+
+  /** Notes the blocking code that crashed the last process, if any, as if it had been a turn. */
+  private static void noteCrash(ByteBuffer page) {
+    long pid = page.getLong(BYTES);
+    long work =
+        pid == 0
+            ? 0
+            : CrashReport.workIn(CrashReport.placesFor(pid), page.getLong(BYTES + Long.BYTES));
+    if (work != 0) {
+      page.asLongBuffer().put(FatalWork.keptSlot(work), work);
     }
   }
 
