@@ -57,6 +57,19 @@ Rows with 0.5.0's lists of changes are still read and fired (`StoredChangesTest`
 **Wrong guesses.** We took the slow clock to need either the list of changes or a wait of 10 s, until we saw that the floor was already there. And a first draft let an undo's equal cron
 go on from its held occurrences, which billed three past periods at the new price. Reading it again showed a loop with no end, when a renewal awaited a firing that awaited a handler that threw.
 
+## The undo that still waits
+
+An undo that sets a held bill again awaits that bill, which awaits the deletion, which awaits the undo. We looked again for a rule that ends this, and built none.
+
+| rule | what it breaks |
+| --- | --- |
+| The undo drops the held bills | They are lost if the undo's new state calls the deletion off. |
+| The bills fire first | They run past their ending if it is not called off. |
+| Keep them under a hidden name until the deletion is decided | An event then fires after its replacement. |
+| Run the deletion on trial, on the state that the undo would leave | Another saga's undo may change that verdict, after the bills have gone. |
+
+Which of the first two is right depends on turns that have not run yet. So the undo stays listed with its mend, and `LateSchedulesTest.anUndoThatSetsThoseBillsAgainEndsByItself` is expected to fail.
+
 ## What it showed
 
 | run | 0.5.0 | now |

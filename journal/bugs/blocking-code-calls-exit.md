@@ -7,6 +7,6 @@ It was part of a known issue. A library that exits on a bad input stopped each n
 **Fix.** A node that begins to stop looks at the stacks of its blocked threads, and notes only the work of those that are in `Runtime.exit`. That work is then put off as a handler is. No sound call can be blamed.
 
 **Still open.** A crash in native code, or `Runtime.halt`, runs nothing more in the process. To the next one it looks just like a kill:
-the two tests of blocking code in `FatalWorkTest` have the same history up to the ninth death, and want opposite things. Only the JVM's crash report names the thread, and we have not tried reading that.
+the two tests of blocking code in `FatalWorkTest` have the same history up to the ninth death, and want opposite things. Only the JVM's crash report names the thread, and [that is now read](../fatal-work-and-the-next-leader.md).
 
 **Test.** `PoisonTest.blockingCodeThatCallsExitIsPutOff`, on a real process.

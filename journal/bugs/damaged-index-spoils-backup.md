@@ -20,4 +20,6 @@ opened, so the backup was spoiled just the same. `GlobalSequence` now requires z
 **Test.** `TableCheckTest`, and the check `damaged-index-spoils-backup`.
 
 **Not changed.** `Tombstones` calls `key()` on an iterator that has paused, which RocksDB does not promise to answer. RocksJava 11.8.1 has no other way to learn
-where it paused. Bisecting the range would cost a seek over 256 tombstones for each bit of a key, so `DeletedRowsTest` goes on pinning the behaviour.
+where it paused. We later built the one way round it that we know, as a prototype: probe with upper bounds, and double or halve the stride.
+Over a million tombstones with keys of 13 bytes, in four runs, that took 454 to 483 ms against 141 to 170 ms. With a limit of 8,192 for 256 it took 334 to 347 ms, but a page of sparse rows could then take 32 times as long.
+Each probe is a new iterator, so scans would need snapshots too. A stale queue would be busy three times as long for no change in any answer, so `DeletedRowsTest` goes on pinning the behaviour.

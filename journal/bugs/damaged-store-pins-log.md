@@ -10,6 +10,6 @@ The replica also counts as [stuck](stuck-store-pins-log.md), so its later entrie
 
 **Cost.** After a restart the log does not know what peers want of that replica, so it may take four times `retainedLog` until those entries have gone.
 
-**What remains.** As for any stuck store, over 32 MiB of entries past the checkpoint still hold the log.
+**What remained.** As for any stuck store, over 32 MiB of entries past the checkpoint held the log, until [entries could be copied](stuck-store-pins-log.md).
 
 **Test.** `MissingStoresTest.aLogThatIsKeptDoesNotKeepThoseOfOtherShards`.

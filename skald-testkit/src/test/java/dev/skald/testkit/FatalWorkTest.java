@@ -110,17 +110,15 @@ class FatalWorkTest {
     }
   }
 
-  private final Cluster cluster =
-      new Cluster(
-          App.named("albums")
-              .object("album", new Album(0))
-              .service(
-                  Service.of("printer", Printer.class, new Printer())
-                      .withKeyLifetime(Duration.ofHours(3))),
-          new Layout(3, 1, 1, Settings.DEFAULT),
-          1,
-          null);
-  private final int[] deathsByNode = new int[3];
+  private static final App ALBUMS =
+      App.named("albums")
+          .object("album", new Album(0))
+          .service(
+              Service.of("printer", Printer.class, new Printer())
+                  .withKeyLifetime(Duration.ofHours(3)));
+
+  private Cluster cluster = new Cluster(ALBUMS, new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
+  private final int[] deathsByNode = new int[5];
   private int deathsLeft;
   private int deaths;
   private int deathsBesideAnother;
@@ -279,6 +277,35 @@ class FatalWorkTest {
   }
 
   @Test
+  void aKillBesideADeadFollowerPutsNothingOff() {
+    useFiveCopies();
+    cluster.nodes().stream().filter(node -> !node.equals(leader())).toList().getLast().crash();
+    deathsLeft = 1;
+    call(new Album.Order("odd"), "order");
+    cluster.time().runFor(8000);
+
+    assertThat(deaths).isOne();
+    assertThat(returns).isOne();
+    assertThat(call(new Album.Render("odd"), "render").status()).isEqualTo(200);
+  }
+
+  @Test
+  void fiveCopiesLoseNoMoreThanThreeNodes() {
+    useFiveCopies();
+    deathsLeft = Integer.MAX_VALUE;
+    call(new Album.Order("odd"), "order");
+
+    cluster.time().runFor(30_000);
+
+    assertThat(deaths).isBetween(2, 3);
+  }
+
+  private void useFiveCopies() {
+    cluster = new Cluster(ALBUMS, new Layout(5, 1, 1, Settings.DEFAULT).withCopies(5), 1, null);
+    start();
+  }
+
+  @Test
   void anActionWhoseBlockingCodeEndsItsProcessIsPutOffToo() {
     onRender = this::die;
     call(new Album.Bind(true), "bind");
@@ -286,7 +313,7 @@ class FatalWorkTest {
     cluster.time().runFor(420_000);
 
     OpenBug.expect(
-        "Only code that runs in a turn is noted in the file of running work",
+        "With no crash report, this looks like a kill beside a sound call",
         () -> assertThat(deaths).isBetween(1, 9),
         () -> assertThat(deaths).isGreaterThan(100));
   }

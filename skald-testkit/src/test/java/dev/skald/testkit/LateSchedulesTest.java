@@ -19,6 +19,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Costs;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -821,6 +822,21 @@ class LateSchedulesTest {
 
     assertThat(billsOf("repriced")).matches("aaa\\?-b+x");
     assertThat(stalled()).doesNotContain("hold");
+  }
+
+  @Test
+  void anUndoThatSetsThoseBillsAgainEndsByItself() {
+    runToTenPastTheMinute();
+    send("term", new Plan.Term(0, "delete"), "repriced");
+    ask(Request.start("visit", "v", Json.write("repriced"), 0));
+    cluster.time().runFor(300_000);
+    ask(Request.cancel("visit", "v"));
+    cluster.time().runFor(300_000);
+
+    OpenBug.expect(
+        "It awaits the bills, which await the deletion, which awaits it",
+        () -> assertThat(billsOf("repriced")).matches("aaaa+-b+x"),
+        () -> assertThat(stalled()).contains("undo of hold"));
   }
 
   private void putEndingOff(int idleSchedules) {

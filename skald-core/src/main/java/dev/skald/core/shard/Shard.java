@@ -447,7 +447,7 @@ final class Shard implements Replica.Owner {
     ShardSpec begun = LostChanges.asBegun(spec, state, env.clusterMap());
     Context context = new Context(env, begun, loop, state, clock, counters);
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
-    context.user.awaitReplicas(() -> suspects.anyUnheard(spec));
+    context.user.awaitFormerLeader(() -> suspects.awaitsFormerLeader(spec));
     Leader leader = new Leader(context, unreadableWork);
     leader.await(awaited);
     hungCode.forEach(leader::quarantine);
@@ -465,7 +465,7 @@ final class Shard implements Replica.Owner {
     this.term = term;
     leaderFrames.leaderChanged(node);
     placement.leaderChanged(node);
-    suspects.leaderChanged();
+    suspects.leaderChanged(node);
     env.leaders().observe(spec.id(), node);
     if (proposer != null && (term != proposer.term() || node != env.node())) {
       stopLeading(node);

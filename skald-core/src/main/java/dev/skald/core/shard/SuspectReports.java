@@ -4,6 +4,7 @@ import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
+import dev.skald.core.replication.Replica;
 import dev.skald.core.usercode.Suspects;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
@@ -30,6 +31,9 @@ final class SuspectReports {
   private final Suspects suspects;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
+  /** The last other leader that it has seen. While it knows none, any peer may have led. */
+  private int formerLeader = Replica.NOBODY;
+
   SuspectReports(Environment env, Loop loop, ShardSpec spec) {
     this.env = env;
     this.loop = loop;
@@ -49,13 +53,21 @@ final class SuspectReports {
   }
 
   /** The shard has another leader, or none. Peers may have restarted, and are told again. */
-  void leaderChanged() {
+  void leaderChanged(int leader) {
     peers.values().forEach(peer -> peer.heardSinceElection = false);
+    if (leader != Replica.NOBODY && leader != env.node()) {
+      formerLeader = leader;
+    }
   }
 
-  boolean anyUnheard(ShardSpec spec) {
+  /**
+   * Whether the node that led before this one, and so may have died in its work, has yet to speak.
+   */
+  boolean awaitsFormerLeader(ShardSpec spec) {
     return spec.nodes().stream()
-        .anyMatch(node -> node != env.node() && !peer(node).heardSinceElection);
+        .filter(
+            node -> node == formerLeader || (formerLeader == Replica.NOBODY && node != env.node()))
+        .anyMatch(node -> !peer(node).heardSinceElection);
   }
 
   void receive(int node, Input frame) {

@@ -119,10 +119,10 @@ public final class Suspects {
   }
 
   /**
-   * How long a new leader lets the work wait for a replica that it has not heard. That one may have
+   * How long a new leader lets the work wait for the last one, if that is silent. That one may have
    * died in it too, and this leader's death would then take the shard's majority.
    */
-  synchronized long millisToAwaitReplica(long work, long now) {
+  synchronized long millisToAwaitFormerLeader(long work, long now) {
     boolean news = isNews(work, now) || totals.getOrDefault(work, 0) > own.getOrDefault(work, 0);
     return news ? WAIT_MILLIS[0] : 0;
   }

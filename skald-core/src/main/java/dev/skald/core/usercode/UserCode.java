@@ -72,7 +72,7 @@ public final class UserCode {
   /** When this leader first put suspected work off. */
   private final Map<Long, Long> putOffAt = new HashMap<>();
 
-  private BooleanSupplier replicaUnheard = () -> false;
+  private BooleanSupplier formerLeaderUnheard = () -> false;
 
   /** The owners that an operator has lately retried, the latest last. Their work does not wait. */
   private final SequencedSet<Address> waived = new LinkedHashSet<>();
@@ -135,9 +135,9 @@ public final class UserCode {
     outOfMemory = listener;
   }
 
-  /** Gives it what tells whether a replica has been silent since this leader was elected. */
-  public void awaitReplicas(BooleanSupplier anyUnheard) {
-    replicaUnheard = anyUnheard;
+  /** Gives it what tells whether the last leader has been silent since this one was elected. */
+  public void awaitFormerLeader(BooleanSupplier unheard) {
+    formerLeaderUnheard = unheard;
   }
 
   /**
@@ -197,9 +197,9 @@ public final class UserCode {
     }
     long now = loop.millis();
     long wait = suspects.millisToWait(work, now);
-    if (replicaUnheard.getAsBoolean()) {
+    if (formerLeaderUnheard.getAsBoolean()) {
       long waited = now - putOffAt.getOrDefault(work, now);
-      wait = Math.max(wait, suspects.millisToAwaitReplica(work, now) - waited);
+      wait = Math.max(wait, suspects.millisToAwaitFormerLeader(work, now) - waited);
     }
     if (wait > 0) {
       if (putOffAt.putIfAbsent(work, now) == null) {
