@@ -222,7 +222,7 @@ public final class Nemesis {
       case LOST_FILES -> loseFiles(node);
       case LOST_STORE_AND_OLD_DISK -> loseStoreBesideOldDisk(node);
       case FORGOTTEN_ACKNOWLEDGEMENT -> forgetAcknowledgement(node);
-      case FULL_DISK -> random.nextInt(3) == 0 ? refuseSnapshots(node) : fillDisk(node);
+      case FULL_DISK -> random.nextInt(3) == 0 ? holdUpACopy(node) : fillDisk(node);
       case SLOW_DISK -> slowDisk(node);
       case COLD_READS -> chill(node);
       case LOG_ERASURE -> eraseLog(node);
@@ -399,9 +399,16 @@ public final class Nemesis {
 
   /** A move is over in some tens of milliseconds, so the next fault is aimed at that time. */
   private boolean move() {
-    if (reshaper.misdirect().isEmpty()) {
+    Order order = reshaper.misdirect().orElse(null);
+    if (order == null) {
       grow(false);
       return false;
+    }
+    if (faults.contains(Fault.FULL_DISK) && random.nextInt(3) == 0) {
+      List<Integer> holders = cluster.topology().shardOf(order.shard()).nodes();
+      order.nodes().stream()
+          .filter(index -> !holders.contains(index))
+          .forEach(newcomer -> refuseSnapshots(cluster.node(newcomer)));
     }
     int ownRound = round;
     if (random.nextBoolean()) {
@@ -578,6 +585,14 @@ public final class Nemesis {
     spoil.accept(node.disk());
     badDisks.add(node);
     return true;
+  }
+
+  /** Few seeds would by chance have a copy under way, so this node or another loses its disk. */
+  private boolean holdUpACopy(Node node) {
+    if (faults.contains(Fault.EMPTY_DISK)) {
+      inject(Fault.EMPTY_DISK, random.nextBoolean() ? node : anyNode());
+    }
+    return refuseSnapshots(node);
   }
 
   /** Its log still has room, so the node answers, but no copy from it or to it can end. */
