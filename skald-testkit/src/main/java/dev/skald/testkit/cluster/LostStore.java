@@ -52,8 +52,9 @@ final class LostStore {
   }
 
   private boolean waitsForItsStore(ShardStatus replica) {
+    // Without its store it may need old entries, and so find damage in those first.
     return replica.shard() == shard
-        && replica.activity().matches("waiting for a sound replica.*its store is missing.*");
+        && replica.activity().matches("waiting for a sound replica.*its (store|log) is missing.*");
   }
 
   private void restartWithStore(int run) {
