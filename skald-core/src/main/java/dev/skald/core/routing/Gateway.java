@@ -382,7 +382,7 @@ public final class Gateway {
         long leaderless = frame.fields().number(Field.LEADERLESS);
         String trouble = frame.string();
         if (destination.search != null) {
-          destination.search.heard(loop.millis() - leaderless, trouble);
+          destination.search.heard(node, loop.millis() - leaderless, trouble);
         }
         takeAll(group -> group.shard() == shard && group.target == node && group.repeatable)
             .forEach(this::lost);

@@ -29,6 +29,7 @@ final class LeaderSearch {
   private long ledUntil = Long.MIN_VALUE;
 
   private String trouble = "";
+  private int troubledNode;
 
   /** Whether requests no longer wait for it. */
   boolean failed;
@@ -49,9 +50,14 @@ final class LeaderSearch {
   }
 
   /** A replica has said until when it had a leader, and perhaps why it has none. */
-  void heard(long itsLedUntil, String itsTrouble) {
+  void heard(int node, long itsLedUntil, String itsTrouble) {
     ledUntil = Math.max(ledUntil, itsLedUntil);
-    trouble = itsTrouble.isEmpty() ? trouble : ": " + itsTrouble;
+    if (!itsTrouble.isEmpty()) {
+      trouble = ": " + itsTrouble;
+      troubledNode = node;
+    } else if (node == troubledNode) {
+      trouble = "";
+    }
   }
 
   void review(long now) {
