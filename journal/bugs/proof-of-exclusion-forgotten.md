@@ -25,3 +25,4 @@ We first did the latter in groups of any size, and eight storms of five failed w
 **Cost.** None: the entry is the same one, sooner.
 
 **Tests.** `ExclusionTest.andThoughALaterLeaderCommittedTheExclusion` and `twoClearedLogsHealThoughALateEntryWouldTakeOneOfThemBack`.
+Afterwards 22,000 storms of three, 2,000 of four and 3,000 of five left no group waiting for good.
