@@ -14,4 +14,8 @@
 
 **Siblings** (read). The default deadline of 30 s is at the edge. For a new handler, deadlines run only once the announcement is firm, which is after half of `--timeout`.
 
-**Open.**
+**Fix.** The last wait is for all that is leaving, and goes on until `--timeout` has passed. It alternates between holding all work back and letting begun trees go on, so a tree waits no longer than before. The separate firm wait for handlers went.
+
+**Cost.** A build that drops an action, or changes a result, which a long saga needs is refused after `--timeout`, where it took 30 s. New work of that kind is held back meanwhile, as the manual says.
+
+**Test.** `UpgradeFailureTest.workThatNeedsAnActionGetsTheWholeTimeOut`.

@@ -57,8 +57,8 @@ public final class UpgradeCheck {
    * Stops new work that the build could not do, and waits for what is left of it to end. On success
    * the build stays announced until every node runs it.
    *
-   * @param timeoutMillis bounds the wait for the plans and handlers that the build lacks
-   * @param firmTimeoutMillis bounds the last wait, which is for all the rest
+   * @param timeoutMillis after which it begins no further wait
+   * @param firmTimeoutMillis how long running work is held back before trees get their chance
    */
   public void run(long timeoutMillis, long firmTimeoutMillis) {
     try {
@@ -69,11 +69,9 @@ public final class UpgradeCheck {
         if (obstacleAfter(false, deadline - cluster.millis(), missing.and(Parts::isPlan)) != null) {
           drain(false, 0, missing); // Its refusal names the handlers too.
         }
-        // The plans and handlers that stay may be making such work as fast as it ends.
-        drainFirmly(
-            Math.max(firmTimeoutMillis, deadline - cluster.millis()), firmTimeoutMillis, missing);
       }
-      drainFirmly(firmTimeoutMillis, firmTimeoutMillis, part -> true);
+      // The plans and handlers that stay may be making such work as fast as it ends.
+      drainFirmly(deadline, firmTimeoutMillis);
     } catch (RuntimeException failure) {
       cluster.withdrawAfter(failure);
       throw failure;
@@ -85,16 +83,21 @@ public final class UpgradeCheck {
     cluster.announce(new Announcement(build, true, true));
   }
 
-  /**
-   * One child may hold up the deploy while its sibling waits for it, so trees get a last chance.
-   */
-  private void drainFirmly(long timeoutMillis, long forTreesMillis, Predicate<String> counts) {
-    if (obstacleAfter(true, timeoutMillis, counts) != null) {
-      TreeSet<String> parts = new TreeSet<>(build.parts());
-      parts.add(Parts.BEGUN_TREES);
-      new UpgradeCheck(cluster, new Manifest(build.format(), parts, build.schema()))
-          .drain(true, forTreesMillis, counts);
-      drain(true, forTreesMillis, counts);
+  /** One child may hold up the deploy while its sibling waits for it, so trees get their turns. */
+  private void drainFirmly(long deadline, long roundMillis) {
+    TreeSet<String> parts = new TreeSet<>(build.parts());
+    parts.add(Parts.BEGUN_TREES);
+    UpgradeCheck forTrees =
+        new UpgradeCheck(cluster, new Manifest(build.format(), parts, build.schema()));
+    while (obstacleAfter(true, roundMillis, part -> true) != null) {
+      String obstacle = forTrees.obstacleAfter(true, roundMillis, part -> true);
+      if (cluster.millis() >= deadline) {
+        if (obstacle != null) {
+          throw new Refused(obstacle);
+        }
+        drain(true, roundMillis, part -> true);
+        return;
+      }
     }
   }
 

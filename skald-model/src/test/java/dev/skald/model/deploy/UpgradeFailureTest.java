@@ -3,6 +3,7 @@ package dev.skald.model.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skald.model.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -39,6 +40,47 @@ class UpgradeFailureTest {
 
     @Override
     public void sleep(long millis) {}
+  }
+
+  /** Its stored work needs an action for a minute. */
+  private static final class Draining implements UpgradeCheck.Cluster {
+    long now;
+
+    @Override
+    public BuildsView announce(Announcement next) {
+      return new BuildsView(7, true, List.of(), "next", List.of("action a.b"), Map.of());
+    }
+
+    @Override
+    public void withdraw() {}
+
+    @Override
+    public JsonNode needs(String cursor) {
+      List<?> needs = now < 60_000 ? List.of(Map.of("part", "action a.b", "count", 8)) : List.of();
+      return Json.tree(Json.write(Map.of("needs", needs)));
+    }
+
+    @Override
+    public long millis() {
+      return now;
+    }
+
+    @Override
+    public void sleep(long millis) {
+      now += millis;
+    }
+  }
+
+  @Test
+  void workThatNeedsAnActionGetsTheWholeTimeOut() {
+    Manifest bare = new Manifest(7, new TreeSet<>(), Schema.empty());
+    Draining patient = new Draining();
+
+    new UpgradeCheck(patient, bare).run(300_000, 15_000);
+
+    assertThat(patient.now).isEqualTo(60_000);
+    assertThatThrownBy(() -> new UpgradeCheck(new Draining(), bare).run(20_000, 15_000))
+        .hasMessageContaining("action a.b, needed by 8");
   }
 
   @Test
