@@ -14,4 +14,10 @@
 
 **Sibling** (read). `SagaMachine.planFailed` restarts the deadlines during any deploy.
 
-**Open.**
+**Fix.** No saga's clocks stop for a deploy that is waiting for that saga to end. A step, a call and a plan that need another build now all ask `Planner.holdsUpDeploy`, so the saga runs out of time and is undone.
+
+**Cost.** While a build is firmly announced, each try of a step that waits runs its saga's earlier functions again. Nothing was timed.
+
+**Left.** Only its object knows the handler of an applied step with no result, so the saga asks its plan. If the older build leads the saga by then, that plan names the old handler, and the saga still waits. So does a child whose own steps all stay, though its parent then times out only if it holds up the deploy itself.
+
+**Test.** `RolledOutFieldTest.soDoThoseOfASagaThatWouldNeedTheMissingStepsUndo`.

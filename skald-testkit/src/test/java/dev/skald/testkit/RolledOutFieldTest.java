@@ -18,10 +18,12 @@ import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A build that adds a field to a list's items is rolled out under load, and no saga is undone. */
 class RolledOutFieldTest {
@@ -215,6 +217,92 @@ class RolledOutFieldTest {
     assertThat(outcomes())
         .anyMatch(outcome -> outcome.contains("compensated"))
         .noneMatch(outcome -> outcome.contains("running"));
+  }
+
+  record Till() {
+    record Pay() implements Step<Till> {
+      @Override
+      public Till apply(Till till, Turn<Till> turn) {
+        return till;
+      }
+
+      @Override
+      public Till undo(Till till, Turn<Till> turn) {
+        return till;
+      }
+    }
+  }
+
+  /** It has another step, and adds a field to the old one. */
+  record NotedTill() {
+    record Open() implements Step<NotedTill> {
+      @Override
+      public NotedTill apply(NotedTill till, Turn<NotedTill> turn) {
+        return till;
+      }
+
+      @Override
+      public NotedTill undo(NotedTill till, Turn<NotedTill> turn) {
+        return till;
+      }
+    }
+
+    record Pay(Optional<String> note) implements Step<NotedTill> {
+      @Override
+      public NotedTill apply(NotedTill till, Turn<NotedTill> turn) {
+        return till;
+      }
+
+      @Override
+      public NotedTill undo(NotedTill till, Turn<NotedTill> turn) {
+        return till;
+      }
+    }
+  }
+
+  private static App paying(Record till, Step<?> first, Step<?> second) {
+    return app(
+        till,
+        Saga.of(
+            "buy",
+            String.class,
+            plan -> {
+              plan.deadline(DEADLINE).step("first", (key, done) -> first.to(key));
+              return plan.step("second", (key, done) -> second.to("next-" + key));
+            }));
+  }
+
+  @Test
+  void soDoThoseOfASagaThatWouldNeedTheMissingStepsUndo() {
+    App old = paying(new Till(), new Till.Pay(), new Till.Pay());
+    App noted = paying(new NotedTill(), new NotedTill.Open(), new NotedTill.Pay(Optional.of("x")));
+    for (int node = 0; node < 3; node++) {
+      cluster.time().runUntil(cluster::healthy, 60_000);
+      cluster.node(node).crash();
+      cluster.node(node).install(old);
+      cluster.node(node).start();
+    }
+    cluster.time().runUntil(cluster::healthy, 60_000);
+    restart(0, noted);
+    assertThat(needs()).contains("undo of shelf.open");
+
+    byte[] rollback = Json.write(new Announcement(new Catalog(old).manifest(), true, true));
+    cluster.ask(cluster.node(1), new Request.Cluster("announce", "", rollback));
+    cluster.time().runFor(6 * DEADLINE.toMillis());
+
+    assertThat(needs()).doesNotContain("shelf.open");
+  }
+
+  /** The code that stored work needs, as the check before a deploy reads it. */
+  private String needs() {
+    StringBuilder all = new StringBuilder();
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page =
+          Json.tree(cluster.ask(cluster.node(1), Request.ListNeeds.from(cursor)).body());
+      all.append(page.path("needs"));
+      cursor = page.hasNonNull("next") ? page.get("next").asString() : null;
+    }
+    return all.toString();
   }
 
   @ParameterizedTest

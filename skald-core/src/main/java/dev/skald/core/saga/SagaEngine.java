@@ -515,7 +515,8 @@ public final class SagaEngine {
     if (saga != null
         && context
             .agreement()
-            .isDeploying(saga.branches.get(call.key().branch()).part(call.action()))) {
+            .isDeploying(saga.branches.get(call.key().branch()).part(call.action()))
+        && planner.mayAwaitDeploy(saga)) {
       machine.awaitUpgrade(saga, call.key().branch(), nextAttempt);
       machine.save(saga);
     }
