@@ -14,4 +14,6 @@
 
 **Siblings.** Of 28 other kinds of field in one run, three times had another spelling of the same time, and three were left out. The rest were unchanged.
 
-**Open.**
+**Fix.** An enum of the JDK counts as shown only if its constants are written by their stored names, which is tried at start-up. A `char[]` never does. Both are left out, as in 0.6.0.
+
+**Test.** `StateReaderTest.soIsOneOfTheJdksTypesThatClientsSeeOtherwise`.

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.skald.model.value.StoredType;
 import dev.skald.model.value.StoredType.Choice;
+import dev.skald.model.value.StoredType.Constants;
 import dev.skald.model.value.StoredType.Converted;
 import dev.skald.model.value.StoredType.Field;
 import dev.skald.model.value.StoredType.Mapping;
@@ -15,6 +16,7 @@ import dev.skald.model.value.StoredType.Struct;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Member;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +124,9 @@ public final class ShownFields {
     return switch (type) {
       case Converted converted -> false;
       case Raw raw -> true;
+      case Sequence items -> items.type() != char[].class; // Clients see that as a string.
+      case Constants constants when Annotations.isJdk(type.type()) ->
+          Arrays.equals(Json.write(type.type().getEnumConstants()), Json.write(constants.names()));
       case Mapping map -> map.hasTextKeys();
       case Struct record ->
           allows(record.type(), Annotations.elements(record.type()), rule)

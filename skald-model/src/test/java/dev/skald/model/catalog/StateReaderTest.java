@@ -12,9 +12,11 @@ import dev.skald.api.App;
 import dev.skald.api.Unknown;
 import dev.skald.model.value.UnknownFields;
 import java.math.BigDecimal;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.Month;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
@@ -204,6 +206,15 @@ class StateReaderTest {
             1, Instant.EPOCH, List.of(new Plan.Gold(2)), new Untagged.One(2), new Means.Cash());
 
     assertThat(shownAfterRollback(state)).isEqualTo("{\"cents\":1}");
+  }
+
+  record Spellings(long cents, Month month, char[] initials, DayOfWeek day) {}
+
+  @Test
+  void soIsOneOfTheJdksTypesThatClientsSeeOtherwise() {
+    Spellings state = new Spellings(1, Month.MAY, new char[] {'A'}, DayOfWeek.MONDAY);
+
+    assertThat(shownAfterRollback(state)).isEqualTo("{\"cents\":1,\"day\":\"MONDAY\"}");
   }
 
   enum Tier {
