@@ -18,6 +18,6 @@
 
 **Cost.** While a build is firmly announced, each try of a step that waits runs its saga's earlier functions again. Nothing was timed.
 
-**Left.** Only its object knows the handler of an applied step with no result, so the saga asks its plan. If the older build leads the saga by then, that plan names the old handler, and the saga still waits. So does a child whose own steps all stay, though its parent then times out only if it holds up the deploy itself.
+**Left.** Only its object knows the handler of an applied step with no result, so the saga asks its plan. If the older build leads the saga by then, that plan names the old handler, and the saga still waits. So does a parent whose child reports such a wait. Both are by reading.
 
 **Test.** `RolledOutFieldTest.soDoThoseOfASagaThatWouldNeedTheMissingStepsUndo`.
