@@ -58,5 +58,5 @@ These runs used a made-up store of 600 hosts and 1,800 shards, which waits 20 ms
 ## Left
 
 - The time still grows with the interval between backups, so the minute holds for half an hour of 600 hosts. It has not been measured on a real store of that size.
-- A plan that meets a real gap lists on to the archive's end, a page at a time. So does each node's download, up to its second.
+- A plan that meets a real gap lists on to the archive's end, a page at a time. A node's download [lists the index](bugs/every-node-lists-whole-archive.md), and the archive only where that is missing.
 - The plan has about 115 bytes for each shard of the cluster, so a Secret holds some 9,000.

@@ -180,26 +180,48 @@ public final class Chains {
     return lastObject;
   }
 
-  /** That plan with its steps from the base, if they are all here. Other shards' need not be. */
-  public Optional<ReplayPlan> wayTo(ReplayPlan target) {
-    List<ReplayPlan.Step> way = new ArrayList<>();
-    ShardCut from = base.get(target.base());
-    Start at = new Start(from.shard(), requireNonNull(from.mark()));
-    for (Start end = new Start(target.cut().shard(), requireNonNull(target.cut().mark()));
-        !at.equals(end); ) {
-      ReplayPlan.Step step = steps.get(at);
-      if (step == null) {
-        return Optional.empty();
-      }
-      int upper = step.link().upper();
-      if (upper != 0 && upper <= end.shard) {
-        at = new Start(upper, at.mark);
-      } else {
-        way.add(step);
-        at = new Start(at.shard, step.link().to());
-      }
+  /** The steps from the base to one plan's mark. Other shards' need not be here. */
+  public final class Way {
+    private final ReplayPlan target;
+    private final Start end;
+    private final List<ReplayPlan.Step> taken = new ArrayList<>();
+    private Start at;
+
+    private Way(ReplayPlan target) {
+      this.target = target;
+      ShardCut from = base.get(target.base());
+      at = new Start(from.shard(), requireNonNull(from.mark()));
+      end = new Start(target.cut().shard(), requireNonNull(target.cut().mark()));
     }
-    return Optional.of(new ReplayPlan(target.cut(), target.base(), way));
+
+    /** Goes on by the steps that are here now. Gives the cut where it stops, unless it is whole. */
+    public OptionalLong follow() {
+      while (!at.equals(end)) {
+        ReplayPlan.Step step = steps.get(at);
+        if (step == null) {
+          return OptionalLong.of(at.mark.cut());
+        }
+        int upper = step.link().upper();
+        if (upper != 0 && upper <= end.shard) {
+          at = new Start(upper, at.mark);
+        } else {
+          taken.add(step);
+          at = new Start(at.shard, step.link().to());
+        }
+      }
+      return OptionalLong.empty();
+    }
+
+    /** The plan with its steps, if they are all here. */
+    public Optional<ReplayPlan> whole() {
+      return follow().isPresent()
+          ? Optional.empty()
+          : Optional.of(new ReplayPlan(target.cut(), target.base(), taken));
+    }
+  }
+
+  public Way wayTo(ReplayPlan target) {
+    return new Way(target);
   }
 
   /** Follows each shard, and each half that splits off, to that cut or as far as it goes. */

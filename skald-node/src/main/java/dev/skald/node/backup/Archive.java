@@ -10,7 +10,6 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * The objects under {@code archive/} in a bucket, each of which is a {@link Shipment}. A large
@@ -56,42 +55,30 @@ public final class Archive {
     return index;
   }
 
-  /** Runs {@code work} on the wanted objects from that cut up to the name {@code last}. */
-  <T> void forEach(
-      long from,
-      String last,
-      Predicate<String> wanted,
-      Attempts.Part<String, T> work,
-      Consumer<T> sink)
-      throws IOException {
-    try (Requests<T> requests = new Requests<>(sink)) {
+  /** Deletes what holds nothing from after that cut. */
+  void deleteUpTo(long cut) throws IOException {
+    if (cut <= 0) {
+      return;
+    }
+    String kept = Shipment.namesFrom(cut);
+    try (Requests<String> requests = new Requests<>(deleted -> {})) {
       listFrom(
-          Shipment.namesFrom(from),
+          Shipment.namesFrom(0),
           name -> {
-            boolean within = name.compareTo(last) <= 0;
-            if (within && wanted.test(name)) {
-              requests.add(name, work);
+            boolean old = name.compareTo(kept) < 0;
+            if (old && Shipment.mayLieBetween(name, 0, cut)) {
+              requests.add(name, this::delete);
             }
-            return within;
+            return old;
           });
       requests.finish();
     }
+    index.deleteUpTo(cut);
   }
 
-  /** Deletes what holds nothing from after that cut. */
-  void deleteUpTo(long cut) throws IOException {
-    if (cut > 0) {
-      forEach(
-          0,
-          Shipment.namesFrom(cut),
-          name -> Shipment.mayLieBetween(name, 0, cut),
-          name -> {
-            objects.delete(FOLDER + name);
-            return name;
-          },
-          deleted -> {});
-      index.deleteUpTo(cut);
-    }
+  private String delete(String name) throws IOException {
+    objects.delete(FOLDER + name);
+    return name;
   }
 
   /** Whether a cluster is adding to it. It watches for a few seconds, unless it is empty. */

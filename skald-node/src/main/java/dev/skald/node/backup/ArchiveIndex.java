@@ -6,24 +6,33 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The objects under {@code heads/}. Each has the heads of what one node added to the archive in one
- * <b>period</b>, so that a plan needs far fewer requests. They are only copies: the archive's own
- * listing says which objects exist, and a head that is not here is read from its object.
+ * <b>period</b>, so that a restore needs far fewer requests. They are only copies: the archive's
+ * own listing says which objects exist, and a head that is not here is read from its object.
  */
 final class ArchiveIndex {
   /** An object belongs to the period of its last cut. */
   static final long PERIOD_MILLIS = 20_000;
 
   private static final String FOLDER = "heads/";
+
+  /** A period, and a salt that begins with its objects' source. */
+  private static final Pattern PATH =
+      Pattern.compile(FOLDER + "[0-9]{15}-([0-9a-f]{4})[0-9a-f]{12}");
 
   private final ObjectStore objects;
 
@@ -48,8 +57,9 @@ final class ArchiveIndex {
   void writeEnded() throws IOException {
     while (unwritten.size() > 1) {
       Map.Entry<Long, Map<String, Shipment>> ended = unwritten.pollFirstEntry();
-      String salt = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-      String path = startOf(ended.getKey()) + "-" + salt;
+      int source = Shipment.sourceOf(ended.getValue().keySet().iterator().next());
+      long salt = Shipment.saltOf(source, ThreadLocalRandom.current().nextLong());
+      String path = startOf(ended.getKey()) + "-" + HexFormat.of().toHexDigits(salt);
       objects.put(
           path,
           path,
@@ -77,6 +87,30 @@ final class ArchiveIndex {
     return heads;
   }
 
+  /**
+   * The names that it has of those sources' objects, in the periods from one cut's to another's.
+   */
+  List<String> namesOf(BitSet sources, long from, long to) throws IOException {
+    List<String> names = new ArrayList<>();
+    String beyond = startOf(periodOf(to) + PERIOD_MILLIS);
+    try (Requests<Map<String, Shipment>> requests =
+        new Requests<>(heads -> names.addAll(heads.keySet()))) {
+      objects.list(
+          FOLDER,
+          startOf(periodOf(from)),
+          path -> {
+            boolean within = path.compareTo(beyond) < 0;
+            Matcher parts = PATH.matcher(path);
+            if (within && parts.matches() && sources.get(Integer.parseInt(parts.group(1), 16))) {
+              requests.add(path, this::headsIn);
+            }
+            return within;
+          });
+      requests.finish();
+    }
+    return names;
+  }
+
   private Map<String, Shipment> headsIn(String path) {
     Map<String, Shipment> heads = new HashMap<>();
     try (DataInputStream in =
@@ -99,7 +133,7 @@ final class ArchiveIndex {
           FOLDER,
           path -> {
             boolean old = path.compareTo(kept) < 0;
-            if (old && path.matches(FOLDER + "[0-9]{15}-[0-9a-f]{16}")) {
+            if (old && PATH.matcher(path).matches()) {
               requests.add(path, this::delete);
             }
             return old;

@@ -21,13 +21,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,11 @@ public final class Spool implements ReplayPlan.Source, AutoCloseable {
   /** From each shard that is replayed to the one in the backup that it began as. */
   private final NavigableMap<Integer, Integer> origins = new TreeMap<>();
 
+  /** To each shard that is replayed. */
+  private final List<Chains.Way> ways = new ArrayList<>();
+
+  private final BitSet sources;
+  private final Set<String> downloaded = new HashSet<>();
   private @Nullable Download firstDamaged;
 
   private Spool(Archive archive, List<ShardCut> base, Replay replay, FileChannel file) {
@@ -63,9 +71,11 @@ public final class Spool implements ReplayPlan.Source, AutoCloseable {
     this.replay = replay;
     this.file = file;
     chains = new Chains(base);
+    sources = BitSet.valueOf(replay.sources());
     for (ReplayPlan shard : replay.shards()) {
       if (shard.cut().mark() != null) {
         origins.put(shard.cut().shard(), base.get(shard.base()).shard());
+        ways.add(chains.wayTo(shard));
       }
     }
   }
@@ -77,21 +87,67 @@ public final class Spool implements ReplayPlan.Source, AutoCloseable {
     Spool spool =
         new Spool(archive, base, replay, FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE));
     try {
-      long from = spool.chains.start();
-      BitSet sources = BitSet.valueOf(replay.sources());
-      archive.forEach(
-          from,
-          replay.lastObject(),
-          name ->
-              Shipment.mayLieBetween(name, from, replay.cut())
-                  && sources.get(Shipment.sourceOf(name)),
-          spool::read,
-          spool::add);
+      if (!spool.ways.isEmpty()) {
+        spool.downloadIndexed();
+        spool.downloadMissing();
+      }
       return spool;
     } catch (IOException | RuntimeException failure) {
       spool.close();
       throw failure;
     }
+  }
+
+  /** The archive's own listing has every node's objects, and is twenty times the index's. */
+  private void downloadIndexed() throws IOException {
+    long last = Shipment.lastCutOf(replay.lastObject());
+    try (Requests<Optional<Download>> requests = new Requests<>(got -> got.ifPresent(this::add))) {
+      for (String name : archive.index().namesOf(sources, chains.start(), last)) {
+        if (wants(name)) {
+          requests.add(name, this::readIfThere);
+        }
+      }
+      requests.finish();
+    }
+  }
+
+  private Optional<Download> readIfThere(String name) {
+    try {
+      return Optional.of(read(name));
+    } catch (IOException perhapsGone) {
+      return Optional.empty(); // If it is needed and the listing has it, it is read again.
+    }
+  }
+
+  /** Lists the archive from wherever a way stops, until every way has passed the listing. */
+  private void downloadMissing() throws IOException {
+    try (Requests<Download> requests = new Requests<>(this::add)) {
+      boolean[] passed = {true};
+      for (long stop; passed[0] && (stop = firstStop()) < Long.MAX_VALUE; requests.finish()) {
+        passed[0] = false;
+        archive.listFrom(
+            Shipment.namesFrom(stop),
+            name -> {
+              if (downloaded.contains(name)) {
+                requests.finish();
+                passed[0] = firstStop() > Shipment.lastCutOf(name);
+              } else if (wants(name)) {
+                requests.add(name, this::read);
+              }
+              return !passed[0] && name.compareTo(replay.lastObject()) < 0;
+            });
+      }
+    }
+  }
+
+  private long firstStop() {
+    return ways.stream().flatMapToLong(way -> way.follow().stream()).min().orElse(Long.MAX_VALUE);
+  }
+
+  private boolean wants(String name) {
+    return Shipment.mayLieBetween(name, chains.start(), replay.cut())
+        && name.compareTo(replay.lastObject()) <= 0
+        && sources.get(Shipment.sourceOf(name));
   }
 
   /** A shard's forebears all have ids from its origin's up to its own. */
@@ -133,6 +189,7 @@ public final class Spool implements ReplayPlan.Source, AutoCloseable {
   }
 
   private void add(Download object) {
+    downloaded.add(object.name);
     places.putAll(object.segments);
     object.segments.keySet().forEach(link -> chains.add(object.name, ANY, link));
     if (object.intact < (firstDamaged == null ? Long.MAX_VALUE : firstDamaged.intact)) {
@@ -142,7 +199,7 @@ public final class Spool implements ReplayPlan.Source, AutoCloseable {
 
   /** That shard of the replay, with its steps. */
   public ReplayPlan withSteps(ReplayPlan shard) throws IOException {
-    Optional<ReplayPlan> whole = chains.wayTo(shard);
+    Optional<ReplayPlan> whole = chains.wayTo(shard).whole();
     if (whole.isPresent()) {
       return whole.get();
     }

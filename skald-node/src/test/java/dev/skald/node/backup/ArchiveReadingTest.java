@@ -91,7 +91,8 @@ class ArchiveReadingTest {
   private List<byte[]> replayed(RestorePoint point, int place) throws IOException {
     Replay replay = Json.read(Json.write(point.replayOf(i -> i == place)), Replay.class);
     List<byte[]> batches = new ArrayList<>();
-    try (Spool spool = Spool.download(bucket.archive(), base, replay, folder)) {
+    List<ShardCut> cuts = point.base().shards().stream().map(Shard::cut).toList();
+    try (Spool spool = Spool.download(bucket.archive(), cuts, replay, folder)) {
       for (ReplayPlan.Step step : spool.withSteps(replay.shards().get(place)).steps()) {
         batches.addAll(spool.batchesOf(step));
       }
@@ -271,6 +272,55 @@ class ArchiveReadingTest {
     assertThat(warnings).singleElement().asString().contains("goes on to 1970-01-01T00:10:04Z");
   }
 
+  /** Fifty sources with a shard each ship and index ten minutes, and the last second is planned. */
+  private RestorePoint latestOfFiftySources() throws IOException {
+    List<Shard> shards = new ArrayList<>();
+    for (int id = 0; id < 50; id++) {
+      shards.add(new Shard(new ShardCut(1, id, id + 1, 0, 1000, List.of(), markAt(1)), List.of()));
+      ArchiveIndex index = bucket.archive().index();
+      for (int second = 2; second <= 604; second++) {
+        List<Segment> segments = List.of(segment(id, second, 0, false));
+        ship(id, segments);
+        index.note(
+            Shipment.nameOf(segments, Shipment.saltOf(id, 0)),
+            Shipment.of(7, new Shipment.Program(0, 0), segments));
+        index.writeEnded();
+      }
+    }
+    Contents contents = new Contents(7, bucket.read(backup).origin(), shards);
+    return RestorePoint.latest(bucket, bucket.write(Instant.EPOCH, contents), false, warnings::add);
+  }
+
+  @Test
+  void aNodeListsTheArchiveOnlyWhereItsIndexIsMissing() throws IOException {
+    RestorePoint point = latestOfFiftySources();
+    objects.remove(objects.ceilingKey("heads/" + Shipment.namesFrom(100_000) + "-0007"));
+    listed.set(0);
+
+    assertThat(replayed(point, 7)).hasSize(603).endsWith(new byte[] {7, (byte) 604});
+    assertThat(downloaded).hasValue(603);
+    assertThat(listed).as("of 30,150 objects").hasValueLessThan(3000);
+  }
+
+  @Test
+  void aRouterListsNothing() throws IOException {
+    RestorePoint point = latestOfFiftySources();
+    listed.set(0);
+
+    Spool.download(bucket.archive(), base, point.replayOf(none -> false), folder).close();
+
+    assertThat(listed).hasValue(0);
+  }
+
+  @Test
+  void anIndexedObjectThatHasGoneGivesWayToItsRepeat() throws IOException {
+    String name = latestOfFiftySources().backup();
+    objects.remove(objects.ceilingKey("archive/" + Shipment.namesFrom(300_000)));
+    shipEach(99, 0, 300, 300);
+
+    assertThat(replayed(RestorePoint.latest(bucket, name, false, warnings::add), 0)).hasSize(603);
+  }
+
   @Test
   void theIndexIsPrunedWithTheArchive() throws IOException {
     var unused = shipFromTenNodes(104);
@@ -347,7 +397,10 @@ class ArchiveReadingTest {
     }
 
     @Override
-    public InputStream get(String path, String label) {
+    public InputStream get(String path, String label) throws IOException {
+      if (!objects.containsKey(path)) {
+        throw new IOException(path + " is missing");
+      }
       downloaded.addAndGet(path.startsWith("archive/") ? 1 : 0);
       return new ByteArrayInputStream(objects.get(path));
     }
