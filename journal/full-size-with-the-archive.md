@@ -33,19 +33,20 @@ After the audit, every node was killed at once, and the archive was restored ont
 | The longest gap in service that a probe saw | 2 s | **5.7 s.** Six gaps were over 2 s. |
 | How far the restorable time was behind, over all samples: half; 90%; 99%; the worst | 1 s | 2; 8; 32; 42 s |
 | The audit, with one object in 2,000 read back | | Every promise held. All 35.9 million checkouts finished. Of 287 million events, 7,134 were refused. |
-| **The backup** of 62 GB | | 442 s, since it began twice |
+| **The backup** of 62 GB | | 442 s. It began twice, and its list was written after 315 s. |
 | **The restore:** seconds lost when all nodes died | 1 | Under 2 |
-| Planning from a backup and 309 s of archive | | 90 s, and up to 840 MiB |
+| Planning from a backup and about 450 s of archive | | 90 s, and up to 840 MiB |
 | Downloading 220 GB: half of the hosts done; 90%; the last | 165 s, at the 1.3 GB a second that the stores sent | 189; 214; 223 s |
 | From the starts until the last node was healthy | 6 s | 24 s |
 | The same audit, on the restored cluster | | Every promise held. |
 
-**So the peak and the audit hold with the archive on and through a whole restart, and that archive can be restored.** The last seconds of the archive were idle, so the restore's audit does not test a cut under load.
+**So the peak and the audit hold with the archive on and through a whole restart, and that archive can be restored.** The backup's cut and half of the replayed archive were under load and in the restart. The restored second itself was idle.
 
 ## What it showed
 
 - **Every node of the restore listed the whole archive.** [That is mended.](bugs/every-node-lists-whole-archive.md) The planner has had [an index](restore-cost.md#an-index-of-the-heads) since this build, too.
 - **A backup began again after 174 s.** Two waves of restarts had not stopped it, since other replicas stood in. But a slow host was rested, and all three replicas of one shard moved, which deleted their cuts. The second attempt shared 38 GB with the first. This is not mended.
+- **A backup deleted unneeded files one at a time.** [That is mended.](bugs/backup-prunes-one-file-at-a-time.md)
 - **The last ones were hosts that had just restarted.** Nodes judged themselves slow 1,068 times, often 2 s after they began to lead, and handed their shards back. In five waves, one to eight hosts still led nothing after a minute, and the command went on without them.
   The three slowest to commit led for only a few turns a second, and their sagas took 0.6 to 2 s. Two had lost under 2% of their time to neighbours. We still suspect that such a host never leads for long enough to compile a leader's code.
   A batch of events waits for its slowest shard, so it shows these hosts where a checkout's p99 does not. We did not trace the gaps of 4 to 6 s, of which two came as that shard moved.

@@ -1,7 +1,7 @@
 # Every node of a restore listed the whole archive
 
-**Found** by [the run at full size](../full-size-with-the-archive.md). Five minutes of archive had 140,000 objects, and each of 475 nodes listed them all, to find the few hundred of its own sources.
-The store's index was at full CPU for 135 s, of the 223 s that the downloads took. Routers, which need no object, took up to 128 s. The cost was the square of the hosts times the archive's length, so half an hour would have taken that store about 13 minutes.
+**Found** by [the run at full size](../full-size-with-the-archive.md). About 450 s of archive had some 200,000 objects, at one for each host and second, and each of 475 nodes listed them all, to find the thousand or two of its own sources.
+The store's index was at full CPU for 135 s, of the 223 s that the downloads took. Routers, which need no object, took up to 128 s. The cost was the square of the hosts times the archive's length, so half an hour would have taken that store about 9 minutes.
 
 **Cause.** An object's name begins with its time, so a listing can't select a source. `Spool` filtered the names after it had them. We had measured the planner at 600 hosts, and had left the nodes' listing as a remark.
 

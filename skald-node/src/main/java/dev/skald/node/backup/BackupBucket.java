@@ -297,6 +297,11 @@ public final class BackupBucket extends BackupStore {
   }
 
   @Override
+  protected void deleteAll(List<String> paths) throws IOException {
+    objects.deleteAll(paths);
+  }
+
+  @Override
   public String describe(String path) {
     return path.isEmpty() ? url : url + "/" + path;
   }

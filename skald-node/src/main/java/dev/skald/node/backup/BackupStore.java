@@ -497,10 +497,12 @@ public abstract class BackupStore implements AutoCloseable {
     for (String name : unneeded.backups()) {
       delete(pathOfList(name));
     }
-    for (String name : unneeded.files()) {
-      if (deletable.test(name)) {
-        delete(FILES + name);
-      }
+    deleteAll(unneeded.files().stream().filter(deletable).map(name -> FILES + name).toList());
+  }
+
+  protected void deleteAll(List<String> paths) throws IOException {
+    for (String path : paths) {
+      delete(path);
     }
   }
 

@@ -85,6 +85,21 @@ public interface ObjectStore extends AutoCloseable {
 
   void delete(String path) throws IOException;
 
+  /** In any order, and many at once. */
+  default void deleteAll(List<String> paths) throws IOException {
+    try (Requests<String> requests = new Requests<>(deleted -> {})) {
+      for (String path : paths) {
+        requests.add(
+            path,
+            each -> {
+              delete(each);
+              return each;
+            });
+      }
+      requests.finish();
+    }
+  }
+
   @Override
   void close();
 }

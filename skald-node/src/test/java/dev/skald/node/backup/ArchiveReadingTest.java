@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -322,6 +323,27 @@ class ArchiveReadingTest {
   }
 
   @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void unneededFilesAreDeletedManyAtOnce() throws IOException {
+    List<String> files = IntStream.range(0, 8).mapToObj(String::valueOf).toList();
+    files.forEach(name -> objects.put("files/" + name, new byte[1]));
+    Phaser allAsked = new Phaser(files.size());
+    ObjectStore store =
+        new Counting() {
+          @Override
+          public void delete(String path) {
+            allAsked.arriveAndAwaitAdvance();
+            super.delete(path);
+          }
+        };
+
+    new BackupBucket(store, "s3://backups")
+        .remove(new BackupStore.Unneeded(List.of(), files, 0), any -> true);
+
+    assertThat(objects.subMap("files/", "files/~")).isEmpty();
+  }
+
+  @Test
   void theIndexIsPrunedWithTheArchive() throws IOException {
     var unused = shipFromTenNodes(104);
 
@@ -384,7 +406,7 @@ class ArchiveReadingTest {
     assertThat(audit.reachOf(bucket, 1000)).isZero();
   }
 
-  private final class Counting implements ObjectStore {
+  private class Counting implements ObjectStore {
     @Override
     public List<String> list(String start) {
       return List.copyOf(objects.subMap(start, start + "~").keySet());

@@ -385,6 +385,14 @@ class BackupBucketTest {
       objects.remove(path);
     }
 
+    /** One at a time, so that a backup can be paused between any two. */
+    @Override
+    public void deleteAll(List<String> paths) throws IOException {
+      for (String path : paths) {
+        delete(path);
+      }
+    }
+
     @Override
     public void close() {}
   }
