@@ -1,23 +1,16 @@
-# A deleted object's schedule lets its successor's fire out of order
+# Removing a deleted object's schedule took its successor's off the list
 
-An independent tester found it, from another's reading of the code.
+**Found by** an independent tester, on real nodes.
 
-**Harm.** A paused schedule leaves the list of stalled work until its next try, and a later schedule of its object fires
-before it. So an account is dunned before it is billed.
+**How it showed.** A large account with a paused bill was deleted, and opened again with a new bill. That left the stalled list, and in two accounts of three a later schedule fired before it.
 
-**Promise.** An object's occurrences fire in order of time, and each waits for all earlier ones except those whose handlers
-threw (`docs/objects.md`).
+**Cause.** A deleted object's rows are removed bit by bit, and a stalled entry is keyed by the object and the schedule's name, with no life. So removing the old bill cleared the new one's entry.
+The entry also says why a schedule is stalled, and a missing one was taken for a handler that had thrown, which later schedules may pass.
 
-**Trigger.** An object with a stalled schedule and a large collection is deleted. It is written again, and sets a schedule of
-the same name, whose handler is paused. Another falls due just after the old one has been removed.
+**Fix.** A deleted schedule's removal leaves the entry if the present life has a stalled schedule of that name. And a schedule with failures but no entry now holds later ones until its next try, which covers entries that were cleared earlier.
 
-**Seen.** `deleted-schedule-unlists-successor` failed in two runs of two, each time for 2 of 3 accounts. It passed when the
-deleted account had no schedule. In one run of 0.6.0 the entry left the list too, but the order held.
+**Rejected.** Putting the life in the entry's key, which needs a new encoding and a reader for both.
 
-**Cause** (read). The list's entry is kept by the object and the schedule's name, with no life. When `Purger` or
-`Firings.fire` removes the old schedule, `ScheduleBook.replacePassable` clears the entry, which is by then the new one's.
-`ScheduleOrder.stallOf` takes a missing entry for a handler that threw, which later schedules may pass.
+**Cost.** Removing a deleted schedule looks up its object's row. We did not time that.
 
-**Siblings** (read). A schedule that waits to delete its object, or for another build, holds later ones by the same entry.
-
-**Open.**
+**Tests.** `ReopenedSchedulesTest`, and the check of this name. The seeded simulation deletes objects with failing schedules, but pauses none of them.

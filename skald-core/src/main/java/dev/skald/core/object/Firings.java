@@ -171,7 +171,7 @@ final class Firings {
   private void fire(Timer timer, Schedule schedule, Place place) {
     ObjectRow object = ObjectRow.load(context.rows, timer.object());
     if (object.life != timer.life()) {
-      schedules.replace(timer, schedule, null);
+      schedules.removeDeleted(new Due(timer, schedule), object.life);
       return;
     }
     Due due = new Due(timer, schedule);

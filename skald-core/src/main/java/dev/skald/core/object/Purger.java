@@ -65,10 +65,15 @@ final class Purger {
       Address object = Address.read(in);
       long life = in.i64();
       if (removeSome(Table.COLLECTION, object, life, context.rows::delete)
-          && removeSome(Table.SCHEDULE, object, life, schedules::remove)) {
+          && removeSome(Table.SCHEDULE, object, life, this::removeSchedule)) {
         queue.remove(next);
       }
     }
+  }
+
+  private void removeSchedule(Key row) {
+    ScheduleBook.Due deleted = schedules.at(row);
+    schedules.removeDeleted(deleted, ObjectRow.load(context.rows, deleted.timer().object()).life);
   }
 
   /** Returns whether none of the object's rows is left in that table. */

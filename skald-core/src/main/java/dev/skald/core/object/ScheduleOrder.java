@@ -232,7 +232,8 @@ final class ScheduleOrder {
     Timer timer = due.timer();
     StalledWork.Item item =
         context.stalledWork.find(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
-    return item == null ? Stall.FAILED : Stall.of(item.work());
+    // With no entry, nothing shows that it has run. Its next try lists it.
+    return item == null ? Stall.UNTRIED : Stall.of(item.work());
   }
 
   /** The failure of a turn whose owed occurrence can't fire yet. */

@@ -89,6 +89,13 @@ public final class ScheduleBook {
 
   /** As {@link #replace}, with a schedule that later ones may pass, and so need not look for. */
   public void replacePassable(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
+    replaceRows(timer, before, after);
+    if (before != null && before.failures() > 0 && (after == null || after.failures() == 0)) {
+      unlist(timer);
+    }
+  }
+
+  private void replaceRows(Timer timer, @Nullable Schedule before, @Nullable Schedule after) {
     Key row = rowKey(timer);
     earliest.replace(timer, before, after);
     earliestPutOff.replace(timer, before, after);
@@ -101,9 +108,6 @@ public final class ScheduleBook {
         context.rows.deleteSettled(row);
       } else {
         context.rows.delete(row);
-      }
-      if (before.failures() > 0 && (after == null || after.failures() == 0)) {
-        context.stalledWork.clear(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
       }
     }
     if (after != null) {
@@ -228,10 +232,24 @@ public final class ScheduleBook {
     }
   }
 
-  /** Removes the schedule whose row has this key. */
-  public void remove(Key row) {
-    Timer timer = readTimer(row.from(1));
-    replace(timer, get(timer), null);
+  /**
+   * Removes a schedule of a deleted object. A stalled entry has no life in its key, so it stays if
+   * it is now that of a schedule of the object's {@code presentLife}.
+   */
+  public void removeDeleted(Due deleted, long presentLife) {
+    Timer timer = deleted.timer();
+    Schedule successor =
+        deleted.schedule().failures() == 0 || presentLife == 0
+            ? null
+            : get(new Timer(timer.object(), presentLife, timer.name()));
+    replaceRows(timer, deleted.schedule(), null);
+    if (deleted.schedule().failures() > 0 && (successor == null || successor.failures() == 0)) {
+      unlist(timer);
+    }
+  }
+
+  private void unlist(Timer timer) {
+    context.stalledWork.clear(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
   }
 
   public static Timer readTimer(Input in) {
