@@ -73,9 +73,6 @@ final class RestoreDrill {
     for (int attempt = 0; backup == null; attempt++) {
       Invariant.EVERYTHING_ENDS.require(
           attempt < ATTEMPTS_AFTER_HEALING, () -> "No backup succeeds");
-      if (fromCopy && attempt > 0) {
-        world.awaitHealth(); // Each attempt stops every node, and so any rebuild.
-      }
       world.time().runFor(1000);
       attempt();
     }

@@ -352,6 +352,31 @@ class SplitTest {
   }
 
   @Test
+  void restartsDoNotRenewTheWaitForALowerHalfThatCannotCopy() {
+    Stage.play(
+        1,
+        stage -> {
+          Node late = stage.cluster.node(2);
+          late.crash();
+          split(stage, 1, 7);
+          stage.append(keyIn(stage, 0, "tape"), 1, 600);
+          var unused =
+              stage.network.trap(
+                  frame ->
+                      frame.kind() == Frames.Kind.REPLICATION
+                          && frame.to() == 2
+                          && !amongUpperHalf(frame));
+          for (int restarts = 0; restarts < 3; restarts++) {
+            late.start();
+            stage.time.runFor(1500);
+            late.crash();
+          }
+
+          assertThat(late.disk().position(MIDDLE).index()).isPositive();
+        });
+  }
+
+  @Test
   void aDiskFromBeforeTheSplitDoesNotFoundTheNewShardAgain() {
     Stage.play(
         1,

@@ -1,6 +1,7 @@
 package dev.skald.core.shard;
 
 import dev.skald.core.cluster.ShardSpec;
+import dev.skald.core.cluster.Topology;
 import dev.skald.core.environment.Environment;
 import dev.skald.core.port.Log;
 import dev.skald.core.port.Loop;
@@ -28,6 +29,12 @@ final class ChildBootstrap {
   private final Loop loop;
   private final Storage storage;
   private final Replicas replicas;
+
+  /**
+   * Its splits are no news. Were they awaited at each start, restarts could stop a half for good.
+   */
+  private final Topology atStart;
+
   private final List<SplitChild> children = new ArrayList<>();
   private final Map<Integer, Long> expectedSince = new TreeMap<>();
   private final Set<Integer> adopting = new HashSet<>();
@@ -38,7 +45,8 @@ final class ChildBootstrap {
   /** Stores that are ready to open, and whether their replicas can have made no promise yet. */
   private final Map<Integer, Boolean> adopted = new HashMap<>();
 
-  ChildBootstrap(Environment env, Loop loop, Storage storage, Replicas replicas) {
+  ChildBootstrap(Environment env, Loop loop, Storage storage, Replicas replicas, Topology atStart) {
+    this.atStart = atStart;
     this.env = env;
     this.loop = loop;
     this.storage = storage;
@@ -90,6 +98,7 @@ final class ChildBootstrap {
     return spec.epoch() > 0
         && !adopted.containsKey(spec.id())
         && !passed.contains(spec.id())
+        && atStart.shardOf(spec.id()).id() != spec.id()
         && !storage.found().contains(spec.id())
         && loop.millis() - expectedSince.computeIfAbsent(spec.id(), id -> loop.millis())
             < TIMEOUT_MILLIS;

@@ -62,7 +62,7 @@ final class Replicas {
     this.ownsSlot = ownsSlot;
     this.saved = saved;
     leaderStarts = new LeaderStarts(loop::nanos);
-    childBootstrap = new ChildBootstrap(env, loop, storage, this);
+    childBootstrap = new ChildBootstrap(env, loop, storage, this, saved.get());
     unclaimed = new TreeSet<>(storage.found());
   }
 
