@@ -7,8 +7,9 @@ An independent tester found five wrong answers in the gaps between special cases
 | guarantee, while at most one clock is wrong at a time | rule |
 | --- | --- |
 | Nothing falls due early. | Only readings that held together agree. When a clock steps forward, a peer that was ahead must be asked again before it counts, and likewise backwards. |
-| The time that handlers read never goes back, under any leader. | A certain time is a floor for all later ones. A new leader takes its floor from the last batch's dates. |
+| The time that handlers read never goes back, under any leader. | A certain time is a floor for all later ones. A new leader takes its floor from the last batch's dates, unless those were in doubt. |
 | No wait counts from before a suspension. | A follower takes no batch that could hide over 250 ms of one, and each new leader adds that much to the last batch. |
+| Once the clocks are right, new waits and keys end on time. | [No gap reaches past a certain time](bugs/mended-clock-stops-time-outs.md). |
 | No outage lengthens an answered wait by more than that. | A date that an earlier batch gave is never distrusted. |
 
 The hold of 200 ms has gone. The bound of 250 ms replaces that of a second, and covers the cases that the witness missed. No rule adds a message or a byte to a commit: a round pays a few comparisons, and a frame one.
@@ -49,7 +50,7 @@ The floor can't be every time that a leader has used. While two clocks are in di
 | **Bound how far ahead a certain time can be, and inherit that much at most** | Chosen. A time whose floor and ceiling are over 2 s apart is no longer certain. |
 
 That bound also keeps one slow round trip from stopping the time: after all machines were paused for an hour, a ceiling could be an hour ahead, and had counted as certain.
-The price is that a leader whose predecessor died in a dispute can begin up to 2 s ahead. And a query commits nothing, so the next leader knows nothing of its time.
+A leader whose predecessor died in a dispute could then begin up to 2 s ahead, so [we built the row after all](bugs/doubted-date-puts-time-ahead.md), and the bound serves format 6. A query commits nothing, so the next leader knows nothing of its time.
 
 While the time stands, a sealed batch moves it on by a millisecond at half the clocks' pace at most, so that it neither runs away nor gives many batches one date.
 

@@ -30,4 +30,23 @@ clock gives such a verdict. `BatchDates.begunUpTo` bounds only how far the gap's
 **Siblings.** `hiddenBySlowLink` gives such a batch a later `begunBy` with no verdict. A leader whose own clock leaps
 while a batch is open makes the same span.
 
-**Open.**
+**Fix.** All that exists has begun by now. So each leader, at its first certain time, cuts every gap off there, and drops
+those that lie wholly ahead. That needs no knowledge of how a gap came about, so it covers both siblings and the gaps that
+are already stored, in format 6 too. It also covers a third: a verdict by a new leader's fast clock gave a narrow gap an end
+that was far ahead, which held back the expiry of all keys.
+
+| option | verdict |
+| --- | --- |
+| Leave uncertain dates out of a batch's range | A leader can be suspended while in doubt, and those waits would then end early. It mends no stored gap. Not built. |
+| Bound a gap's width | It needs a threshold for how long a batch can be open. Not built. |
+| **Cut gaps off at a certain time** | Chosen. |
+
+**Cost.** One test of a flag in each round, and a write if a gap changes. The waits in a stored gap begin again once, at
+the mend. A saga whose timer fell due while the gap stood has already been dated to its end, and stays so until it gets its
+signal or is cancelled: nothing tells it from one that began in a time of doubt, whose deadline counts from the later clock.
+
+**Tests.** `ClockStepsTest.waitsAndKeysEndOnTimeOnceAFastClockIsSet` holds a batch open by delaying its predecessor's
+answer, and steps the leader's clock. It failed whenever the crash came 2 to 20 ms after that answer. Any later, and another
+batch follows the wide one, which is why real runs seldom met it. `GapKeeperTest` has the stored gaps. In the simulation,
+`CLOCK_STEP` now restarts a third of its nodes on their wrong clock, and `WAITS_END_ON_TIME` begins a wait on each shard once
+the clocks are right. No seed could have noticed before, since a run with a wrong clock is given 25 hours to end its work.

@@ -216,6 +216,10 @@ final class Run {
       archive.audit();
     }
     settle();
+    if (nemesis.injected().keySet().stream().anyMatch(Fault::spoilsAClock)) {
+      world.awaitHealth();
+      Punctuality.check(world);
+    }
     finishWork(loads);
     awaitSlowedDisks();
     if (recipe.hangChance() > 0) {

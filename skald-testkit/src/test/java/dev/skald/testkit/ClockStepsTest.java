@@ -168,6 +168,81 @@ class ClockStepsTest {
     assertThat(wallet().readAt - time.trueMillis()).isBetween(-100L, 10L);
   }
 
+  /** The leader's clock leaps while a batch is open, and is still fast when that is judged. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 8, 20})
+  void waitsAndKeysEndOnTimeOnceAFastClockIsSet(long millisToCrash) {
+    begin(3);
+    Node leader = nodes.get(0);
+    nodes.get(2).crash();
+    time.runFor(4000);
+    Network.Trap delay = cluster.network().trap(frame -> frame.from() != leader.index());
+    for (int i = 0; i < 3; i++) {
+      leader.setClockError(i == 2 ? 40 * DAY : 0);
+      leader.submit(List.of(start("wire", "open" + i)), answers -> {});
+      time.runFor(20);
+    }
+    delay.open();
+    delay.caught().forEach(cluster.network()::deliver);
+    time.runFor(millisToCrash);
+    nodes.forEach(Node::crash);
+    leader.start();
+    nodes.get(1).start();
+    time.runFor(3000);
+    leader.setClockError(0);
+    nodes.get(2).start();
+    time.runUntil(cluster::healthy, 60_000);
+    time.runFor(5000);
+
+    deposit("pay-1");
+    assertThat(status("later")).isEqualTo("running");
+    time.runFor(WAIT_MILLIS + 500);
+    assertThat(status("later")).isEqualTo("compensated");
+    time.skip(Settings.DEFAULT.retention().toMillis());
+    time.runFor(10_000);
+    deposit("pay-1");
+    assertThat(wallet().deposits).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1500, DAY})
+  void aDateFromATimeOfDoubtPutsNoLaterTurnAhead(long error) {
+    begin(3);
+    nodes.get(2).crash();
+    nodes.get(1).setClockError(error);
+    time.runFor(5000);
+    nodes.get(0).crash();
+    nodes.get(0).start();
+    time.runFor(5000);
+    status("dated-in-doubt");
+    nodes.forEach(Node::crash);
+    nodes.get(1).setClockError(0);
+    nodes.forEach(Node::start);
+    time.runUntil(cluster::healthy, 60_000);
+    deposit("after");
+
+    assertThat(wallet().readAt - time.trueMillis()).isBetween(-100L, 10L);
+  }
+
+  @Test
+  void norDoesADoubtLetTheTimeGoBack() {
+    begin(3);
+    nodes.get(2).crash();
+    nodes.get(0).setClockError(950);
+    time.runFor(4000);
+    deposit("before");
+    nodes.get(0).setClockError(DAY);
+    status("dated-in-doubt");
+    nodes.forEach(Node::crash);
+    nodes.get(0).setClockError(0);
+    nodes.forEach(Node::start);
+    time.runUntil(cluster::healthy, 60_000);
+    deposit("after");
+
+    assertThat(wallet().wentBack).isZero();
+    assertThat(wallet().readAt - time.trueMillis()).isLessThan(950);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5})
   void aKeyHasItsRetentionThoughEveryClockLeaps(int copies) {

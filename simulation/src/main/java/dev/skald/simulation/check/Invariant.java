@@ -16,6 +16,8 @@ public enum Invariant {
   SENDER_ORDER,
   /** A schedule fires once, and neither it nor a deadline comes early. */
   SCHEDULES_ONCE_NEVER_EARLY,
+  /** Once all clocks are right again, a new wait ends on time. */
+  WAITS_END_ON_TIME,
   /** A read shows all that was answered before it began, and nothing that is later lost. */
   LINEARIZABLE_READS,
   /** A request that was only ever answered 4xx or 500 did nothing. */

@@ -12,6 +12,7 @@ import dev.skald.core.memory.Use;
 import dev.skald.core.port.Loop;
 import dev.skald.core.port.Settings;
 import dev.skald.core.scheduler.TimeSlice;
+import dev.skald.core.state.BatchDates;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.DueQueue;
 import dev.skald.core.state.Placement;
@@ -23,6 +24,7 @@ import dev.skald.core.state.Sweep;
 import dev.skald.core.time.DatesAhead;
 import dev.skald.core.time.GapKeeper;
 import dev.skald.core.time.Gaps;
+import dev.skald.core.time.LastCertainTime;
 import dev.skald.core.time.LastSeen;
 import dev.skald.core.time.ShardClock;
 import dev.skald.core.time.ShardTime;
@@ -73,6 +75,7 @@ public sealed class BatchContext permits TurnContext {
   private final Supplier<History> history;
 
   private final LastSeen lastSeen;
+  private final LastCertainTime lastCertain;
   public final DatesAhead datesAhead;
   private final GapKeeper gapKeeper;
   private final SteadyTime steady;
@@ -111,7 +114,9 @@ public sealed class BatchContext permits TurnContext {
     sweep = new Sweep(rows, state, shard);
     lastSeen = new LastSeen(rows);
     datesAhead = new DatesAhead(rows);
-    time = new ShardTime(replica.clock(), loop, state.time(), state.dates().last());
+    lastCertain = new LastCertainTime(rows);
+    long readUpTo = lastCertain.of(state.dates(), state.time());
+    time = new ShardTime(replica.clock(), loop, state.time(), readUpTo);
     steady = replica.clock().steady;
     slice = new TimeSlice(loop);
     batch = new OpenBatch(loop, rows, settings, account(Use.UNCOMMITTED_BATCHES));
@@ -324,7 +329,9 @@ public sealed class BatchContext permits TurnContext {
   /** Closes the open batch, and gives its entry. */
   public byte[] seal() {
     datesAhead.seal(passed() - retentionMillis());
-    return rows.seal(passed(), gapKeeper.takeDates());
+    BatchDates dates = gapKeeper.takeDates();
+    lastCertain.seal(dates, time);
+    return rows.seal(passed(), dates);
   }
 
   /** The sealed batch is now in the committed state. */

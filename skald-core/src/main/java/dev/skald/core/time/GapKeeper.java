@@ -17,6 +17,10 @@ public final class GapKeeper {
   private final boolean hasPeers;
 
   private Gaps gaps;
+
+  /** Whether this leader has yet had a certain time, and cut the inherited gaps off there. */
+  private boolean trimmed;
+
   private long stoodStillAt;
   private long passedBefore;
 
@@ -59,6 +63,10 @@ public final class GapKeeper {
     boolean empty = rows.weight() == 0;
     first = empty ? time.now() : Math.min(first, time.now());
     last = empty ? time.now() : Math.max(last, time.now());
+    if (!trimmed && time.certain()) {
+      trimmed = true;
+      save(gaps.upTo(time.now()));
+    }
     if (stoodStillAt != time.stoodStillAt()) {
       if (!time.certain()) {
         return;

@@ -82,6 +82,20 @@ public record Gaps(List<Gap> all) implements Row {
     return new Gaps(List.copyOf(more));
   }
 
+  /**
+   * Cuts each gap off at {@code now}, since all that exists has begun by then. A fast clock may
+   * have put a gap's dates or its end any distance ahead.
+   */
+  Gaps upTo(long now) {
+    return new Gaps(
+        all.stream()
+            .filter(gap -> gap.from < now)
+            .map(
+                gap ->
+                    new Gap(gap.from, Math.min(gap.to, now), Math.min(gap.end, now), gap.retention))
+            .toList());
+  }
+
   /** The latest time at which something with that date can have begun. */
   public long latestStart(long date) {
     long latest = date;

@@ -92,10 +92,10 @@ public final class ShardTime {
 
   /**
    * @param committed the time of the shard's last batch
-   * @param lastDate the latest {@link #now} of that batch, or 0
+   * @param lastCertain the latest time that a handler may have read by then, or 0
    */
-  public ShardTime(ShardClock clock, Loop loop, long committed, long lastDate) {
-    given = lastDate;
+  public ShardTime(ShardClock clock, Loop loop, long committed, long lastCertain) {
+    given = lastCertain;
     this.clock = clock;
     this.loop = loop;
     passed = committed;
@@ -109,7 +109,7 @@ public final class ShardTime {
     ShardClock.Estimate time = clock.estimate(passed);
     byClocks = time.now();
     read = Math.max(passed, byClocks);
-    // Only a predecessor's date can be further ahead, and then it was not certain.
+    // No certain time is further ahead, unless several clocks were wrong together.
     given = Math.min(given, read + ShardClock.MOST_LEAD_MILLIS);
     now = Math.max(given, read);
     given = time.certain() ? now : given;
@@ -149,6 +149,10 @@ public final class ShardTime {
   BatchDates sealed(long first, long last) {
     clock.lastOwnDate = last;
     return new BatchDates(first, last, last + clock.hiddenBySlowLink());
+  }
+
+  long given() {
+    return given;
   }
 
   boolean wasFoundedOn(BatchDates committed) {

@@ -40,7 +40,7 @@ public enum Fault {
   COLD_READS,
   /** A node erases its log of all that its stores hold, whatever its peers still lack. */
   LOG_ERASURE,
-  /** A clock steps forward or back, by up to a day. Often another node is killed meanwhile. */
+  /** A clock steps either way, by up to a day. Often its node restarts, or another is killed. */
   CLOCK_STEP,
   /** A machine stands still with both its clocks, often just as one of its peers dies. */
   SUSPENSION,

@@ -655,11 +655,22 @@ public final class Nemesis {
       dead.crash();
       repairs.after(outage, dead::start);
     }
+    if (random.nextInt(3) == 0) {
+      // It dies with a batch that spans the step, and starts on the wrong clock.
+      repairs.after(random.nextLong(1, 60), () -> restart(node));
+    }
     if (!alreadyWrong) {
       int ownRound = round;
       repairs.after(outage + 4 * duration(), () -> setClock(node, round == ownRound));
     }
     return true;
+  }
+
+  private void restart(Node node) {
+    if (node.up() && !suspensions.spares(node)) {
+      node.crash();
+      node.start();
+    }
   }
 
   /**
