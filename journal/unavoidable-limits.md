@@ -109,6 +109,16 @@ Nothing fires early either way, since that needs both clocks.
 
 **What would shrink it:** asking a node outside the shard, which helps only in a cluster that has one.
 
+## Clocks that leap while their nodes are down
+
+1. A shard's machines are off for two days.
+2. They are off for a minute, and start with clocks that are two days fast.
+
+Their disks and all their clocks read the same. A key of a day must be gone in the first, by the promise of [storage](../docs/storage.md), and must stay in the second.
+A leap just before the stop, which no commit has recorded, leaves the same disks too.
+
+**What would shrink it:** leaving outages out of a key's age, so that every outage keeps clients' data longer. Or the kernel's time since boot, which helps only if the machine stayed up.
+
 ## Four that were taken for limits
 
 An independent tester checked each proof. Four show only that *this* design can't tell two histories apart, and name a design that could, or that never meets them. So they are not limits.

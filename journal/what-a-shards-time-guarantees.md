@@ -36,7 +36,7 @@ Each replica now keeps a `SteadyTime`: for a retention after any moment, the tim
 | Note only the times of batches | An idle replica could not tell how old they are. Not built. |
 | **The least lead of the shard's time over the monotonic clock, in the last retention** | Chosen. It is noted at each tick, and needs no row. |
 
-The price is that keys and ended sagas are kept longer by any sleep or leap, for one retention, and by up to a second always. A process that starts after the leap can't tell it from an outage, and nor can the upper half of a later split. The journal's entries go by the wall clocks, as before.
+The price is that keys and ended sagas are kept longer by any sleep or leap, for one retention, and by up to a second always. A replica that starts after the leap [learns of it from a row](bugs/restart-forgets-clock-leap.md). The journal's entries go by the wall clocks, as before.
 The simulation skips idle time on the wall clocks alone, so `Loop.elapsedMillis` counts that in. The test is `ClockStepsTest#aKeyHasItsRetentionThoughEveryClockLeaps`.
 
 ## A time that never goes back

@@ -18,10 +18,13 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Network;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testkit.cluster.Reshaper;
 import dev.skald.testkit.cluster.Timeline;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +34,7 @@ import tools.jackson.databind.JsonNode;
 /** A shard's time while one clock after another is wrong, or is set. */
 class ClockStepsTest {
   private static final long DAY = 86_400_000;
+  private static final long RETENTION = Settings.DEFAULT.retention().toMillis();
   private static final long WAIT_MILLIS = 4000;
 
   /**
@@ -198,7 +202,7 @@ class ClockStepsTest {
     assertThat(status("later")).isEqualTo("running");
     time.runFor(WAIT_MILLIS + 500);
     assertThat(status("later")).isEqualTo("compensated");
-    time.skip(Settings.DEFAULT.retention().toMillis());
+    time.skip(RETENTION);
     time.runFor(10_000);
     deposit("pay-1");
     assertThat(wallet().deposits).isEqualTo(2);
@@ -258,10 +262,81 @@ class ClockStepsTest {
     }
     assertThat(wallet().deposits).isOne();
 
-    time.skip(Settings.DEFAULT.retention().toMillis());
+    time.skip(RETENTION);
     time.runFor(10_000);
     deposit("pay-1");
     assertThat(wallet().deposits).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "3,1", "5,1", "1,3", "3,3"})
+  void andThoughEveryNodeThenRestarts(int copies, int leaps) {
+    begin(copies);
+    deposit("pay-1");
+    for (int leap = 1; leap <= leaps; leap++) {
+      long error = leap * 2 * DAY;
+      nodes.forEach(node -> node.setClockError(error));
+      time.runFor(5000);
+      restartAfter(0);
+      deposit("pay-1");
+    }
+    deposit("pay-2");
+    restartAfter(RETENTION - 600_000);
+    deposit("pay-1");
+    assertThat(wallet().deposits).isEqualTo(2);
+
+    restartAfter(600_000);
+    deposit("pay-1");
+    deposit("pay-2");
+    assertThat(wallet().deposits).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void orItsShardThenSplits(int copies) {
+    begin(copies);
+    List<Request> deposits =
+        IntStream.range(0, 20)
+            .<Request>mapToObj(
+                i ->
+                    Request.invoke(
+                        "wallet", "w" + i, "deposit", Json.write(new Wallet.Deposit()), "k"))
+            .toList();
+    deposits.forEach(this::ask);
+    nodes.forEach(node -> node.setClockError(2 * DAY));
+    time.runFor(5000);
+    new Reshaper(cluster).split(cluster.topology().shards().getFirst());
+    time.runFor(40_000);
+    assertThat(cluster.topology().shards()).hasSize(2);
+    deposits.forEach(this::ask);
+
+    for (int i = 0; i < deposits.size(); i++) {
+      assertThat(ask(Request.read("wallet", "w" + i)).at("/state/deposits").asInt()).isOne();
+    }
+  }
+
+  @Test
+  void orTheClocksLeapWhileNoNodeRuns() {
+    begin(3);
+    deposit("pay-1");
+    nodes.forEach(Node::crash);
+    nodes.forEach(node -> node.setClockError(2 * DAY));
+    restartAfter(0);
+    deposit("pay-1");
+
+    int deposits = wallet().deposits;
+    OpenBug.expect(
+        "A leap that no process saw looks just like an outage",
+        () -> assertThat(deposits).isOne(),
+        () -> assertThat(deposits).isEqualTo(2));
+  }
+
+  private void restartAfter(long outage) {
+    nodes.forEach(Node::crash);
+    time.skip(outage);
+    nodes.forEach(Node::start);
+    time.runUntil(cluster::healthy, 60_000);
+    time.runFor(40_000);
   }
 
   /** Only the leader has its last batch, which therefore counts from the next election. */

@@ -26,6 +26,7 @@ import dev.skald.core.time.GapKeeper;
 import dev.skald.core.time.Gaps;
 import dev.skald.core.time.LastCertainTime;
 import dev.skald.core.time.LastSeen;
+import dev.skald.core.time.Leaps;
 import dev.skald.core.time.ShardClock;
 import dev.skald.core.time.ShardTime;
 import dev.skald.core.time.SteadyTime;
@@ -79,6 +80,7 @@ public sealed class BatchContext permits TurnContext {
   public final DatesAhead datesAhead;
   private final GapKeeper gapKeeper;
   private final SteadyTime steady;
+  private Leaps leaps;
   private Retention retention;
   private final List<Recorder<?>> recorders = new ArrayList<>();
   private final List<Runnable> beforeSplit = new ArrayList<>();
@@ -118,6 +120,8 @@ public sealed class BatchContext permits TurnContext {
     long readUpTo = lastCertain.of(state.dates(), state.time());
     time = new ShardTime(replica.clock(), loop, state.time(), readUpTo);
     steady = replica.clock().steady;
+    leaps = Leaps.load(rows);
+    steady.inherit(leaps, time.passed(), loop.elapsedMillis());
     slice = new TimeSlice(loop);
     batch = new OpenBatch(loop, rows, settings, account(Use.UNCOMMITTED_BATCHES));
     stalledWork = new StalledWork(rows, time::now);
@@ -210,9 +214,10 @@ public sealed class BatchContext permits TurnContext {
     return now() + retentionMillis();
   }
 
-  /** Records that the shard is running, if the times of its batches may not show it. */
+  /** Records what the times of its batches may not show: that it runs, or that its clocks leapt. */
   public void noteRunning() {
     lastSeen.note(time);
+    leaps = leaps.update(rows, steady.leaps());
   }
 
   /** Whether the retention may have been raised without this node's having heard of it. */

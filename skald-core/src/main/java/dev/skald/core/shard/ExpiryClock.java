@@ -11,6 +11,7 @@ import dev.skald.core.replication.Replica;
 import dev.skald.core.state.CommittedState;
 import dev.skald.core.state.Rows;
 import dev.skald.core.time.Gaps;
+import dev.skald.core.time.Leaps;
 import dev.skald.core.time.ShardClock;
 import dev.skald.core.time.SteadyTime;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class ExpiryClock {
 
   private long reviewAt = Long.MIN_VALUE;
   private long reviewedUpTo;
+  private Leaps leaps = Leaps.NONE;
 
   // The shard's gaps, with the index and the time at which they were read.
   private Gaps gaps = Gaps.NONE;
@@ -95,8 +97,13 @@ final class ExpiryClock {
             || state.time() - reviewedUpTo > (recorded ? REVIEW_MILLIS : 0))) {
       reviewAt = loop.millis() + REVIEW_MILLIS;
       reviewedUpTo = state.time();
-      Retention stored = Retention.load(new Rows(state), retention);
+      Rows rows = new Rows(state);
+      Retention stored = Retention.load(rows, retention);
       record = stored.inForce() == 0 ? null : stored;
+      leaps = Leaps.load(rows);
+    }
+    if (passed != 0) {
+      steady.inherit(leaps, Math.max(passed, state.time()), loop.elapsedMillis());
     }
     long time = steady.of(passed, loop.elapsedMillis(), retention);
     return record == null

@@ -1,11 +1,12 @@
 package dev.skald.core.time;
 
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * A replica's time for expiry, which follows no leap of the wall clocks. For a retention after any
  * moment, it moves on from there no faster than the monotonic clock. So a key has its retention
- * even if all wall clocks leap together. A new process knows of no earlier leap.
+ * even if all wall clocks leap together. A new replica learns of earlier ones from {@link Leaps}.
  */
 public final class SteadyTime {
   /** Leads that differ by less than this share an entry, whose keys are kept that much longer. */
@@ -20,16 +21,46 @@ public final class SteadyTime {
   private final ArrayDeque<Lead> leads = new ArrayDeque<>();
 
   private long latest;
+  private long inheritedUpTo;
 
   /** Call it often, with a time that has passed and a reading of the monotonic clock. */
   public void note(long passed, long at) {
     latest = Math.max(latest, passed);
     long lead = latest - at;
     while (!leads.isEmpty()
-        && (lead < leads.getLast().millis + GRAIN_MILLIS || leads.size() == MOST)) {
+        && (lead < leads.getLast().millis + GRAIN_MILLIS || leads.size() >= MOST)) {
       lead = Math.min(lead, leads.removeLast().millis);
     }
     leads.add(new Lead(lead, at));
+  }
+
+  /** The leaps that it knows of, but for those that a late reading could explain. */
+  public Leaps leaps() {
+    if (leads.size() < 2) {
+      return Leaps.NONE;
+    }
+    long current = leads.getLast().millis;
+    List<Leaps.Leap> all =
+        leads.stream()
+            .map(lead -> new Leaps.Leap(lead.until + current, current - lead.millis))
+            .filter(leap -> leap.lag() > ShardTime.HELD_BACK_MILLIS)
+            .toList();
+    return new Leaps(all);
+  }
+
+  /** Takes over any of those leaps that it did not see. Its other arguments are as in a note. */
+  public void inherit(Leaps leaps, long passed, long at) {
+    if (leaps.latest() <= inheritedUpTo) {
+      return;
+    }
+    inheritedUpTo = leaps.latest();
+    note(passed, at);
+    long current = leads.getLast().millis;
+    for (Leaps.Leap leap : leaps.all().reversed()) {
+      if (current - leap.lag() + GRAIN_MILLIS <= leads.getFirst().millis) {
+        leads.addFirst(new Lead(current - leap.lag(), leap.time() - current));
+      }
+    }
   }
 
   /** The time by which keys expire once the wall clocks have {@code passed} that one. */
