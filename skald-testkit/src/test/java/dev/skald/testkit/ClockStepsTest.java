@@ -274,7 +274,7 @@ class ClockStepsTest {
     begin(copies);
     deposit("pay-1");
     for (int leap = 1; leap <= leaps; leap++) {
-      long error = leap * 2 * DAY;
+      long error = 2 * DAY * leap;
       nodes.forEach(node -> node.setClockError(error));
       time.runFor(5000);
       restartAfter(0);

@@ -645,8 +645,17 @@ public final class Nemesis {
     long[] sizes = {30, 190, 500, 900, 1100, 2200, 20_000, 600_000, DAY_MILLIS};
     long size = sizes[random.nextInt(sizes.length)];
     boolean alreadyWrong = node.clockError() != 0;
-    node.setClockError(random.nextBoolean() ? size : -size);
+    long error = random.nextBoolean() ? size : -size;
     wrongClocks.add(node);
+    if (!alreadyWrong && random.nextInt(3) == 0) {
+      // Its last batch spans a leap, and it starts again on the wrong clock.
+      omen.run();
+      long leap = random.nextLong(1, 8);
+      repairs.after(leap, () -> node.setClockError(random.nextInt(4) > 0 ? DAY_MILLIS : error));
+      repairs.after(leap + random.nextLong(2, 25), () -> restart(node));
+    } else {
+      node.setClockError(error);
+    }
     long outage = 0;
     Node dead = anyNode();
     if (!dead.equals(node) && dead.up() && random.nextInt(4) > 0) {
@@ -654,10 +663,6 @@ public final class Nemesis {
       outage = random.nextLong(2000, 8000);
       dead.crash();
       repairs.after(outage, dead::start);
-    }
-    if (random.nextInt(3) == 0) {
-      // It dies with a batch that spans the step, and starts on the wrong clock.
-      repairs.after(random.nextLong(1, 60), () -> restart(node));
     }
     if (!alreadyWrong) {
       int ownRound = round;
