@@ -119,7 +119,8 @@ final class Window {
 
   /** How many more calls may begin now. */
   int room(long now) {
-    if (bytes >= MOST_BYTES) {
+    // A call that began in the millisecond of those written off would end as one of them.
+    if (bytes >= MOST_BYTES || now <= writtenOffAt) {
       return 0;
     }
     int width = (int) (limit + lent() * Math.min(1, limit / initial));
