@@ -278,11 +278,13 @@ class PacingTest {
   @Test
   void slowCommitsThatChangeNoLeaderCauseNoSurge() {
     Market market = warm(3, 3, DEADLINE, 0);
-    // One stall, slowed as much, would last for many seconds and so be an outage.
-    market.cluster.nodes().forEach(node -> node.disk().stopStalling());
     market.cluster.nodes().forEach(node -> node.disk().setSlowdown(600));
     long began = market.run(1.5);
     market.cluster.nodes().forEach(node -> node.disk().setSlowdown(1));
+    // A write that has stalled meanwhile may take seconds yet, and the fault lasts as long.
+    while (market.cluster.nodes().stream().anyMatch(node -> node.disk().slowed())) {
+      market.run(0.1);
+    }
     market.run(4);
 
     assertNoSurge(market, began);

@@ -88,13 +88,13 @@ class QuietShardsTest {
   }
 
   @Test
-  void aPacedServiceLosesHardlyASagaToAnOutageOfTwoThirdsOfTheirDeadline() {
+  void aPacedServiceLosesNoSagaToAnOutageOfTwoThirdsOfTheirDeadline() {
     Market market = warm(36);
     market.failingShare = 1;
     market.run(20);
     market.failingShare = 0;
     market.run(30);
 
-    assertThat(market.missedDeadlines()).as("%s", market).isLessThanOrEqualTo(3);
+    assertThat(market.missedDeadlines()).as("%s", market).isZero();
   }
 }

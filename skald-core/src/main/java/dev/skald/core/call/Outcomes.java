@@ -159,13 +159,27 @@ final class Outcomes {
       giveUp(calls, call, listener);
       return;
     }
-    long wait = Math.max(leastWait, context.time.backOff(call.stats().failures(), flight.policy()));
+    long wait = Math.max(leastWait, backOff(call, flight.policy(), listener));
     long due = context.time.after(wait);
     Queued next = askedWait > 0 ? askedWaits.begin(call, askedWait, due) : new Queued(call, due);
     if (needsAnotherBuild && call.purpose() == Call.Purpose.STEP) {
       listener.needsAnotherBuild(call, next.due());
     }
     awaitRetry(calls, next, stalled, listener);
+  }
+
+  /**
+   * The longest back-offs have seconds of jitter. As far as that goes, a step keeps half of its
+   * time for the attempt, which may have to wait behind a backlog.
+   */
+  private long backOff(Call call, Retry policy, Calls.Listener listener) {
+    long drawn = context.time.backOff(call.stats().failures(), policy);
+    long least = policy.longestDelay().toMillis() / 2;
+    if (drawn <= least || call.purpose() != Call.Purpose.STEP) {
+      return drawn;
+    }
+    long left = listener.deadline(call) - context.passed();
+    return left > least ? Math.clamp(left / 2, least, drawn) : drawn;
   }
 
   /** Queues a call again if a clock's leap has made it due within a wait that was asked for. */
