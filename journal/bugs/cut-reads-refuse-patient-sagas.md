@@ -14,6 +14,7 @@
 
 **Siblings** (not tried). From a quarter of the reads, the window is `ailing`, and retries draw on the budget for failures. One plan whose sagas reach a read with little of their deadline left should do the same.
 
-**Test.** `checks/finds/cut-reads-refuse-patient-sagas`.
+**Fix.** A read is cut short only under a limit in flight, and then counts neither for its service nor against it.
 
-**Open.**
+**Test.** `OptionalReadsTest.readsThatOutlastTheirSagasAreStillSent`, and `checks/finds/cut-reads-refuse-patient-sagas`.
+The check failed on crowded cores, where the cold node was refusing starts before the service slowed. It now waits for 5 s with no refusal first, and its verdict is unchanged.
