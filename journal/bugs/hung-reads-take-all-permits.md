@@ -14,8 +14,12 @@ It is no regression. Just before c08f685e9, 984 and 919 were refused. On 0.6.0, 
 **Cause,** read. A read that is cut short holds its permit for up to 1.25 s, so these want about 190 permits. Nothing keeps any for the service's steps, which then wait and count as a backlog.
 The fix's test offers 20 sales a second, whose reads need only 25 of the 60.
 
-**Siblings,** not tried. The service's undos should wait in the same way, as should its other plans' calls.
+**Fix.** For a second after one of an action's reads is cut short, its reads get only the permits that no other call wants. A new one is held back if there is no permit, or if steps wait. So each permit that comes free goes to the steps and undos first.
 
-**Test.** `checks/finds/hung-reads-take-all-permits`.
+**Cost.** A plan that needs the same read shares its place. In the first second, before any read is cut short, steps still wait. Another action that hangs, and is no read, still keeps its permits until its time-out.
 
-**Open.**
+**What failed.** We first held a read back only if there was no permit. New reads then took the permits ahead of held-back steps, and one shard still refused 155 sales in the simulation, against 1,040 before.
+
+We did not give reads a fixed part of the limit, which would slow a sound service that only reads. Nor did we close their window, which would bring back [an earlier bug](cut-reads-refuse-patient-sagas.md).
+
+**Test.** `OptionalReadsTest.readsThatHangLeaveTheChargesTheirPermits` has no refusal on 1, 6 or 9 shards. In `checks/finds/hung-reads-take-all-permits`, all 3,750 sales completed (one run).

@@ -67,6 +67,29 @@ class BrownOutTest {
     }
   }
 
+  /** The new leaders have not seen whom the last refused, nor that the service was failing. */
+  @ParameterizedTest
+  @CsvSource({"3, 3, 25, 2, 503", "3, 3, 25, 0, 500", "3, 9, 50, 2, 503", "1, 1, 25, 2, 503"})
+  void aDeathLateInAnOutageCausesNoSurge(
+      int nodes, int shards, int seconds, int secondsLeft, int status) {
+    Market market = new Market(seed, nodes, shards, Duration.ofSeconds(30), 0, 0);
+    market.rate = 150;
+    market.run(10);
+    market.failingShare = 1;
+    market.failingStatus = status;
+    long began = market.run(seconds - secondsLeft);
+    market.cluster.node(0).crash();
+    if (nodes == 1) {
+      market.cluster.node(0).start();
+    }
+    market.cluster.nodes().stream().skip(1).forEach(node -> node.suspect(0));
+    market.run(secondsLeft);
+    long healed = heal(market);
+
+    assertThat(market.peak(began)).as("%s", market).isLessThanOrEqualTo(2 * 150);
+    assertThat(market.p99(healed + 25_000, healed + 29_000)).as("%s", market).isLessThan(150);
+  }
+
   @Test
   void callsThatStillHangDoNotKeepAHealedServiceIdle() {
     Market market = warm(1);

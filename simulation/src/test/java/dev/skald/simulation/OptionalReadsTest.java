@@ -6,6 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,5 +65,26 @@ class OptionalReadsTest {
 
     assertThat(market.missedDeadlines()).as("%s", market).isZero();
     assertThat(market.p99(began, began + 20_000)).as("%s", market).isLessThan(1500);
+  }
+
+  /** They would need 190 permits while they are wanted, and the charges need 8. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 6", "3, 9"})
+  void readsThatHangLeaveTheChargesTheirPermits(int nodes, int shards) {
+    Market market = new Market(seed, nodes, shards, Duration.ofSeconds(5), 0, 60);
+    market.type = "vetted";
+    market.rate = 150;
+    market.run(5);
+    market.historyStatus = 0;
+    long began = market.run(15);
+    market.historyStatus = 200;
+    long healed = market.run(6);
+
+    assertThat(market.visits.stream().filter(visit -> visit.refused).count())
+        .as("refused %s", market)
+        .isZero();
+    assertThat(market.missedDeadlines()).as("%s", market).isZero();
+    assertThat(market.p99(began + 2000, healed)).as("%s", market).isLessThan(1500);
+    assertThat(market.p99(healed + 3000, healed + 5000)).as("%s", market).isLessThan(150);
   }
 }

@@ -128,6 +128,11 @@ final class ServiceAdmission {
     refusedAt = now;
   }
 
+  /** For how much longer a saga that it has refused may come back. */
+  long returningMillis(long now) {
+    return refusals == null ? 0 : Math.max(0, refusedAt + REFUSALS_KEPT_MILLIS - now);
+  }
+
   boolean wasRefused(int saga) {
     return refusals != null && refusals[saga & (REFUSALS_KEPT - 1)] == saga;
   }

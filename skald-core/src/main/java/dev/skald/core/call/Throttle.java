@@ -76,6 +76,9 @@ final class Throttle {
   /** The windows of scattered actions, by the ids of their lines. */
   private final Map<Integer, Window> scatteredWindows = new HashMap<>();
 
+  /** When a read last held its permit until it was cut short, by the numbers of their lines. */
+  private final Map<Integer, Long> cutAt = new HashMap<>();
+
   private final List<CallQueue> heldTurns = new ArrayList<>(List.of(HELD));
   private final Window.Probes probes;
 
@@ -380,8 +383,26 @@ final class Throttle {
       held = firstOf(steps.urgent().get(i), now);
     }
     stepsInARow = held == null ? 0 : stepsInARow + 1;
-    held = held != null ? held : nextInTurn(now);
-    return held != null ? held : fresh;
+    held = held != null ? held : nextInTurn(false, now);
+    if (held != null) {
+      return held;
+    }
+    return fresh != null || cutAt.isEmpty() ? fresh : nextInTurn(true, now);
+  }
+
+  /**
+   * Whether that line's reads get only the permits that no other call wants. They do for a second
+   * after one was cut short, since each then holds its permit for as long as it may, in vain.
+   */
+  private boolean yields(int line, long now) {
+    return cutAt.getOrDefault(line, Long.MIN_VALUE) > now - 1000;
+  }
+
+  private boolean mustYield(Call call, long now) {
+    return permits != null
+        && !cutAt.isEmpty()
+        && yields(calls.lineNumberOf(call), now)
+        && (!permits.any() || admission.hasBacklog());
   }
 
   /**
@@ -411,13 +432,13 @@ final class Throttle {
           window.congested(now)
               || pacer.overflows(calls.size(CallQueue.NEW))
               || (permits != null && context.passed() - due > ServicePace.HOLD_UP_MILLIS);
-      if (!stuck) {
+      if (!stuck && !mustYield(call, now)) {
         return window.room(now) > 0 ? new Choice(this, CallQueue.NEW, slot, call, window) : null;
       }
       if (!context.hasRoom()) {
         return null;
       }
-      heldBackAt = now;
+      heldBackAt = stuck ? now : heldBackAt;
       calls.remove(slot);
       holdBack(call, due);
     }
@@ -425,12 +446,13 @@ final class Throttle {
   }
 
   /** The queues of held-back calls take turns, as do the lines of each, so that none starves. */
-  private @Nullable Choice nextInTurn(long now) {
+  private @Nullable Choice nextInTurn(boolean yielding, long now) {
     for (int i = 0; i < heldTurns.size(); i++) {
       Collections.rotate(heldTurns, -1);
       List<CallLine> lines = calls.lines(heldTurns.getLast());
       for (int at = 0; at < lines.size(); at++) {
-        Choice choice = firstOf(lines.get(at), now);
+        CallLine line = lines.get(at);
+        Choice choice = yields(line.number(), now) == yielding ? firstOf(line, now) : null;
         if (choice != null) {
           lines.add(lines.remove(at));
           return choice;
@@ -529,6 +551,7 @@ final class Throttle {
     }
     if (flight.cutShort) {
       flight.window.left(flight.markedAt, flight.weight);
+      cutAt.put(calls.lineNumberOf(flight.call()), now);
     } else {
       flight.window.ended(flight.markedAt, now, flight.weight, ending);
     }
@@ -555,7 +578,7 @@ final class Throttle {
       full |= inUse ? window.troubled(now) : window.congested(now);
     }
     pacer.tick(silenceMillis, overdue, full, backlog(now), now);
-    calls.savePace(pacer.state(now));
+    calls.savePace(pacer.state(admission.returningMillis(now), now));
     refused = false;
   }
 }

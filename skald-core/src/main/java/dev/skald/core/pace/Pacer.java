@@ -75,10 +75,15 @@ public final class Pacer {
     }
   }
 
-  public State state(long now) {
+  /**
+   * Refused clients may come back for {@code returningMillis}. Only this leader can tell them from
+   * new ones, so the next must spend that time in a recovery.
+   */
+  public State state(long returningMillis, long now) {
     synchronized (pace) {
       double rate = ownRate >= 3 ? (double) Math.round(ownRate) : ownRate;
-      return new State(applies() ? rate : 0, pace.recoveryMillis(now), pace.afterOutage());
+      long recoveryMillis = Math.max(pace.recoveryMillis(now), applies() ? returningMillis : 0);
+      return new State(applies() ? rate : 0, recoveryMillis, pace.afterOutage());
     }
   }
 

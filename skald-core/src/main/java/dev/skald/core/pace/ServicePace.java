@@ -159,6 +159,9 @@ public final class ServicePace {
   /** After an outage, no burst ends the recovery before this. */
   private long firmUntil;
 
+  /** Until then, clients that an earlier leader refused may come back, and look new. */
+  private long returningUntil = Long.MIN_VALUE;
+
   /** How many more retries may be expected to fail. */
   double failures;
 
@@ -271,6 +274,9 @@ public final class ServicePace {
     demand += demanded;
     demandSinceFault += demanded;
     expectedSinceFault += usual() * passed / 1000;
+    if (now < returningUntil) {
+      demandSinceFault = Math.min(demandSinceFault, (long) expectedSinceFault);
+    }
     if (recovering && demanded > 0 && now >= firmUntil) {
       // No fault explains more calls than it kept away, give or take three standard deviations.
       if (demandSinceFault > BURST * expectedSinceFault + 3 * Math.sqrt(expectedSinceFault)) {
@@ -340,10 +346,15 @@ public final class ServicePace {
     }
   }
 
-  /** Takes on what is left of a recovery, all of which may be owed to clients. */
+  /**
+   * Takes on what is left of a recovery. Any number of clients may have been refused in it, so no
+   * number that comes meanwhile shows a burst.
+   */
   void resume(long millis, boolean outage, long now) {
     boolean known = recovering;
-    recover(millis, outage, Math.min(millis, LONGEST_RETURN_MILLIS), now);
+    long length = Math.min(millis, LONGEST_RETURN_MILLIS);
+    recover(millis, outage, length, now);
+    returningUntil = Math.max(returningUntil, now + length);
     if (recovering && !known) {
       ceiling.overdraw();
     }

@@ -45,7 +45,8 @@ class ManyPacersTest {
     }
     long back = (long) CALM_MILLIS + gap;
     pacer =
-        new Pacer(new ServicePaces(node).of("", back), pacer.state(CALM_MILLIS), gap, share, back);
+        new Pacer(
+            new ServicePaces(node).of("", back), pacer.state(0, CALM_MILLIS), gap, share, back);
     int fresh = 0;
     int held = 0;
     for (long now = back; now < back + 1000L * sent.length; now += TICK_MILLIS) {

@@ -100,7 +100,7 @@ class PacerTest {
     silence = 0;
     run(TICK_MILLIS, RATE);
 
-    assertThat(pacer.state(now)).isEqualTo(new Pacer.State(RATE, 10_000, false));
+    assertThat(pacer.state(0, now)).isEqualTo(new Pacer.State(RATE, 10_000, false));
   }
 
   @Test
@@ -113,7 +113,7 @@ class PacerTest {
       run(900, RATE);
     }
 
-    assertThat(pacer.state(now).normalRate()).isEqualTo(RATE);
+    assertThat(pacer.state(0, now).normalRate()).isEqualTo(RATE);
   }
 
   @Test
@@ -138,7 +138,7 @@ class PacerTest {
       silence = 0;
       run(900, RATE);
     }
-    pacer = new Pacer(newPace(), pacer.state(now), 5000, 1, now);
+    pacer = new Pacer(newPace(), pacer.state(0, now), 5000, 1, now);
 
     assertThat(pacer.pace()).isBetween(1.8 * RATE, 2.0 * RATE);
   }
@@ -231,7 +231,7 @@ class PacerTest {
   }
 
   private void handOver() {
-    pacer = new Pacer(newPace(), pacer.state(now), 30, 1, now);
+    pacer = new Pacer(newPace(), pacer.state(0, now), 30, 1, now);
   }
 
   /** Gives the time for which the recovery goes on while calls come at that rate. */
