@@ -10,7 +10,6 @@ An earlier version of this entry gave such a pair for more cases, and was too qu
 | [An event with no id](bugs/event-with-no-id-counts-twice.md) | It can be refused, and the provider repeats it. |
 | [An unsigned answer](bugs/forged-worker-answer.md) | Workers can be upgraded first. |
 | [No account, and no lifetime under Helm](bugs/undeclared-service-starts.md) | The build can be refused. |
-| [A timer on the action's own future, and a cached token](bugs/own-future-hides-timer.md) | The action can be run again with its answer at hand. |
 | [A failed login](bugs/failed-login-stalls-decline.md) | The next attempt shows that the action has no client of its own. |
 | [A split](bugs/slow-declines-stall-in-split.md) | It was only unbuilt. |
 
@@ -18,14 +17,10 @@ Three neighbours had been closed before: [a library's hidden resend](bugs/jdk-re
 
 ## An outcome from the action's own future
 
-One action copies the answer into a future of its own. Another lets its timer fill that future. Skald sees the same effect, answer and foreign stage. A second run tells them apart only if the answer is there before any timer can fire.
-
-- **Blocking code.** To have its value at once, the second run must skip the work. But that work may be what fills the future, and making it again takes as long as before.
-- **A request after a wait.** If the action first waits for a future of its own, a timer can fire in that wait, in every run.
+One action copies the answer into a future of its own. Another lets its timer fill that future. Skald sees the same effect, answer and foreign stage.
 
 Refusing both actions stalls the first after its effect, at every attempt. Skald takes the result, and refuses the hand-over, which could charge a second card.
-
-One part of this is no proof. Where the wait is for `attempt.fetch` of a request, the second run could be given that answer again too. That was not built: it would keep every look-up's answer for the whole attempt, and must match each to its request. (`CallOutcomesTest`)
+We built [a second run with the answer at hand](bugs/own-future-hides-timer.md), to tell them apart, and undid it: an action's two runs need not meet the same world. (`CallOutcomesTest`)
 
 ## `NotSent` after a resend that leaves no trace
 

@@ -17,4 +17,5 @@ In the race, the stage that timed out is known not to await the effect, so `Stag
 
 **Test.** `checks/finds/harmless-charge-takes-stand-in`.
 
-**Open.**
+**Open.** `harmless` is documented to mean that the action may succeed without the effect, as for an optional receipt, so refusing its stand-in would break sound programs. The recipes use the same mark only to let a decline follow an answer, and have no timer. Parting the two meanings needs a second mark.
+For the race, we could demand a traced result after any timer has fired. That would repeat for ever a sound action whose optional look-up always times out, and whose result comes through an `Async` method. Neither was built.

@@ -10,7 +10,10 @@
 
 **Cause.** Skald traces only its own stages. We had a proof that the sound and the unsound run look the same, and took it that one of them had to be got wrong. But the proof is about one run, and an action may be run again.
 
-**Fix.** If an outcome can't be traced to an applied request, the action runs once more in the same attempt. This time the request's stage is already complete as `attempt.http` returns it, with the same answer, and nothing is sent.
+**Open. The fix below, 81c23a9f4, was undone.** An independent tester showed that its second run could [charge a spare card](second-run-charges-spare-card.md), and [replace a sound result](second-run-replaces-sound-result.md). Both were worse than this bug, and had no fault in them.
+We had assumed that the second run differs only in having the answer. But time has passed, and notices and rate limits have been used up.
+
+**The fix that was tried.** If an outcome can't be traced to an applied request, the action runs once more in the same attempt. This time the request's stage is already complete as `attempt.http` returns it, with the same answer, and nothing is sent.
 No timer can give up on a stage that is complete, so that run's outcome is taken.
 
 - The second run counts only if `run` itself builds the same request, and its reader accepts the answer. Otherwise a timer might have fired first, and the first run's verdict stands.
@@ -28,7 +31,4 @@ No timer can give up on a stage that is complete, so that run's outcome is taken
 
 **Cost.** Such an action's code, its reader and the look-ups after its effect run twice in every call. A traced action and an `HttpAction` run once, as before.
 
-**Left.** Blocking effects, and requests that follow a wait in the second run too. `CallOutcomesTest` has an expected failure for each kind of outcome.
-
-**Tests.** `CallOutcomesTest.aTimerOnTheActionsOwnFutureGivesNoResultEither`, `aChainThroughTheActionsOwnFuturesHandsOverWithOneRequest` and the four after it. The check of this name has real timers, on and off the loop. Half of `TillLoad`'s sales now go on from a stage of their own.
-Three older tests hold a real thread inside their action's first attempt. They now do so in its first run, since they would otherwise wait for themselves.
+**Tests.** The check of this name, and `CallOutcomesTest`, are expected to fail.

@@ -20,4 +20,4 @@ A first run that gave a result and a second that hands over disagree, which Skal
 
 **Test.** The check of this name.
 
-**Open.**
+**Fix.** The second run is undone, so [the bug that it had mended](own-future-hides-timer.md) is open again.

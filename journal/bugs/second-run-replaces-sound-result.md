@@ -24,4 +24,4 @@ Any wrapper that returns a future of its own, such as a breaker's or a coroutine
 
 **Test.** The check of this name.
 
-**Open.**
+**Fix.** The second run is undone, so [the bug that it had mended](own-future-hides-timer.md) is open again.

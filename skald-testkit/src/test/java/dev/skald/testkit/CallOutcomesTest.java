@@ -32,11 +32,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
@@ -145,9 +143,6 @@ class CallOutcomesTest {
 
   /** The path of every request that arrived. */
   private final List<String> seen = new ArrayList<>();
-
-  /** The keys of the calls whose actions have run. */
-  private final Set<String> ranBefore = new HashSet<>();
 
   @BeforeEach
   void open() {
@@ -377,7 +372,7 @@ class CallOutcomesTest {
     answers("/confirm", 503);
     bank.run =
         attempt ->
-            ranBefore.add("")
+            attempt.number() == 1
                 ? attempt.http(Http.get(BANK.resolve("/confirm")), CallOutcomesTest::outcome)
                 : failedStage(new Refusal("its own client was turned away"));
 
@@ -674,7 +669,7 @@ class CallOutcomesTest {
     bank.run =
         attempt -> {
           CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
-          if (!ranBefore.add(attempt.idempotencyKey())) {
+          if (attempt.number() > 1) {
             return charge;
           }
           CompletableFuture<String> waited =
@@ -702,7 +697,7 @@ class CallOutcomesTest {
     bank.run =
         attempt -> {
           CompletableFuture<String> charge = post(attempt, "/charge").toCompletableFuture();
-          if (!ranBefore.add(attempt.idempotencyKey())) {
+          if (attempt.number() > 1) {
             return charge;
           }
           CompletableFuture<String> waited = waitFor(charge, style);
@@ -784,7 +779,7 @@ class CallOutcomesTest {
     AtomicInteger round = new AtomicInteger();
     bank.run =
         attempt -> {
-          if (!ranBefore.add(attempt.idempotencyKey())) {
+          if (attempt.number() > 1) {
             return post(attempt, "/charge");
           }
           CompletableFuture<CompletableFuture<String>> timed = new CompletableFuture<>();
@@ -909,11 +904,17 @@ class CallOutcomesTest {
     assertThat(attempts).hasValue(1);
   }
 
+  /** No timer fires, so a test sees what a node would. The last is the mend for the one before. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {"allOf", "either", "bridge", "token afterwards", "cached token", "nested"})
-  void aChainThroughTheActionsOwnFuturesHandsOverWithOneRequest(String style) {
-    answers("/charge", SLOW);
+  @CsvSource({
+    "allOf,false",
+    "either,false",
+    "bridge,false",
+    "token afterwards,false",
+    "cached token,false",
+    "nested,true"
+  })
+  void aStageThatSkaldCannotFollowNeverHandsOver(String style, boolean handsOver) {
     bank.run =
         attempt -> {
           Function<String, CompletionStage<String>> charge = token -> post(attempt, "/charge");
@@ -927,71 +928,21 @@ class CallOutcomesTest {
             default -> waitFor(charge.apply("").toCompletableFuture(), style).thenCompose(next);
           };
         };
-
-    assertThat(sell(true)).isEqualTo("completed");
-    assertThat(seen).containsExactly("/charge", "/last");
-  }
-
-  @Test
-  void aSecondRunThatAsksForAnotherRequestSendsNothingAndIsPassedOver() {
-    bank.run =
-        attempt -> {
-          String path = ranBefore.add("") ? "/charge" : "/spare";
-          return completedStage("")
-              .thenCompose(t -> post(attempt, path))
-              .thenApply(id -> "of " + path);
-        };
-
-    assertThat(sell(true)).isEqualTo("completed");
-    assertThat(seen).containsExactly("/charge");
-    assertThat(ask(Request.inspect("sale", "s")).body()).asString(UTF_8).contains("of /charge");
-  }
-
-  @Test
-  void aRefusalInASecondRunDoesNotDropTheCharge() {
-    bank.run =
-        attempt -> {
-          boolean first = ranBefore.add("");
-          return completedStage("")
-              .thenCompose(t -> post(attempt, "/charge"))
-              .thenCompose(
-                  id -> first ? completedStage(id) : failedStage(Refusal.keyChecked("no")));
-        };
-
-    assertThat(sell(true)).isEqualTo("running");
-    assertThat(stalled().toString()).contains("has been applied");
-  }
-
-  @Test
-  void aSecondRunHasItsOwnTimeOut() {
-    bank.run = attempt -> after(8000).thenCombine(post(attempt, "/charge"), (late, id) -> id);
     sell(true);
-    cluster.time().runFor(20_000);
+    cluster.time().runFor(600_000);
 
-    assertThat(status()).isEqualTo("completed");
-    assertThat(seen).containsExactly("/charge");
-  }
-
-  @Test
-  void anAsyncStageNeedsNoSecondRun() {
-    AtomicInteger runs = new AtomicInteger();
-    bank.run =
-        attempt -> {
-          runs.incrementAndGet();
-          return post(attempt, "/charge").thenApplyAsync(String::strip, Runnable::run);
-        };
-
-    assertThat(sell(true)).isEqualTo("completed");
-    assertThat(runs).hasValue(1);
+    assertThat(applied).hasSize(handsOver ? 2 : 1);
+    assertThat(stalled().toString().contains("Chain to the stage of attempt.http"))
+        .isEqualTo(!handsOver);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"nested", "request as a stage"})
-  void aChainThatASlowTokenHasStalledGoesOnUnderItsKeyOnceMended(String mend) {
+  void aChainThatACachedTokenHasStalledGoesOnUnderItsKeyOnceMended(String mend) {
     CompletionStage<String> token = completedStage("t");
     bank.run =
         attempt ->
-            after(5)
+            token
                 .thenCompose(t -> post(attempt, "/charge"))
                 .thenCompose(id -> attempt.then(new Bank.Last()));
     String status = sell(true);
@@ -1173,42 +1124,28 @@ class CallOutcomesTest {
   }
 
   @Test
-  void norIfThatWaitIsAsync() {
+  void norShouldItIfThatWaitIsAsync() {
     String sale =
         saleWithTimer(
             CompletableFuture::copy,
             (timed, charge) -> timed.thenComposeAsync(slow -> charge, Runnable::run));
 
     assertThat(sale).doesNotContain("not charged");
-    assertThat(seen).containsExactly("/charge");
+    OpenBug.expect(
+        "a sound result with no lineage is refused once a timer has fired",
+        () -> assertThat(seen).containsExactly("/charge"),
+        () -> assertThat(seen).containsExactly("/charge", "/charge"));
   }
 
   @Test
-  void aTimerOnTheActionsOwnFutureGivesNoResultEither() {
+  void aTimerOnTheActionsOwnFutureShouldGiveNoResultEither() {
     String sale =
         saleWithTimer(
             charge -> CompletableFuture.completedFuture("").thenCombine(charge, String::concat),
             (timed, charge) -> timed.thenCombine(after(3500), String::concat));
 
-    assertThat(sale).doesNotContain("not charged");
-    assertThat(seen).containsExactly("/charge");
-  }
-
-  @Test
-  void norShouldItIfTheRequestFollowsAWait() {
-    answers("/charge", SLOW, 200);
-    bank.run =
-        attempt -> {
-          CompletableFuture<String> timed =
-              after(5).thenCompose(t -> post(attempt, "/charge")).toCompletableFuture();
-          cluster.time().afterMillis(1000, () -> timed.complete("not charged"));
-          return timed.thenCombine(after(3500), String::concat);
-        };
-    assertThat(sell(true)).isEqualTo("completed");
-    String sale = new String(ask(Request.inspect("sale", "s")).body(), UTF_8);
-
     OpenBug.expect(
-        "a stand-in from the action's own future is stored if the effect follows a wait",
+        "a stand-in from a future that the attempt did not give is stored",
         () -> assertThat(sale).doesNotContain("not charged"),
         () -> assertThat(sale).contains("not charged"));
   }

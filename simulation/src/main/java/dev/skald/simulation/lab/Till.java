@@ -62,8 +62,7 @@ public record Till(Payments payments, Post post) {
       if (Lab.strikes(sale, order.slips)) {
         return slip(till, attempt, charged, spare);
       }
-      // Half go on from a stage of their own, as a cached token's is, and so are run twice.
-      return (sale.hashCode() % 2 == 0 ? charged : completedStage("").thenCompose(token -> charged))
+      return charged
           .thenCompose(id -> attempt.then(new Letter(receipt(sale), id)))
           .exceptionallyCompose(
               failure ->

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stage that an attempt gives its action, or that the action derives from one. Each waits for the
- * stage that it came from, except those of the {@code Either} methods.
+ * A stage that an attempt gives its action, or that the action derives from one. Only the methods
+ * here keep its {@link StageOrigin}. Any other, such as {@code applyToEither}, begins a new one.
  */
 final class ActionStage<T> extends CompletableFuture<T> {
   /** Whether it is the very stage of a look-up. */
@@ -38,14 +38,7 @@ final class ActionStage<T> extends CompletableFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    StageOrigin next = origin.derived();
-    next.awaitUnknown();
-    return new ActionStage<>(next, false);
-  }
-
-  private <U> CompletableFuture<U> unrelated(CompletableFuture<U> stage) {
-    ((ActionStage<U>) stage).origin = origin.unrelated();
-    return stage;
+    return new ActionStage<>(origin.unrelated(), false);
   }
 
   private <U> CompletableFuture<U> derive(Function<StageOrigin, CompletableFuture<U>> method) {
@@ -113,58 +106,6 @@ final class ActionStage<T> extends CompletableFuture<T> {
   @Override
   public CompletableFuture<T> copy() {
     return derive(next -> super.copy());
-  }
-
-  @Override
-  public <U> CompletableFuture<U> applyToEither(
-      CompletionStage<? extends T> other, Function<? super T, U> fn) {
-    return unrelated(super.applyToEither(other, fn));
-  }
-
-  @Override
-  public <U> CompletableFuture<U> applyToEitherAsync(
-      CompletionStage<? extends T> other, Function<? super T, U> fn) {
-    return unrelated(super.applyToEitherAsync(other, fn));
-  }
-
-  @Override
-  public <U> CompletableFuture<U> applyToEitherAsync(
-      CompletionStage<? extends T> other, Function<? super T, U> fn, Executor executor) {
-    return unrelated(super.applyToEitherAsync(other, fn, executor));
-  }
-
-  @Override
-  public CompletableFuture<Void> acceptEither(
-      CompletionStage<? extends T> other, Consumer<? super T> action) {
-    return unrelated(super.acceptEither(other, action));
-  }
-
-  @Override
-  public CompletableFuture<Void> acceptEitherAsync(
-      CompletionStage<? extends T> other, Consumer<? super T> action) {
-    return unrelated(super.acceptEitherAsync(other, action));
-  }
-
-  @Override
-  public CompletableFuture<Void> acceptEitherAsync(
-      CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
-    return unrelated(super.acceptEitherAsync(other, action, executor));
-  }
-
-  @Override
-  public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
-    return unrelated(super.runAfterEither(other, action));
-  }
-
-  @Override
-  public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
-    return unrelated(super.runAfterEitherAsync(other, action));
-  }
-
-  @Override
-  public CompletableFuture<Void> runAfterEitherAsync(
-      CompletionStage<?> other, Runnable action, Executor executor) {
-    return unrelated(super.runAfterEitherAsync(other, action, executor));
   }
 
   /** This comes first, since another thread may run the dependents as soon as the stage ends. */

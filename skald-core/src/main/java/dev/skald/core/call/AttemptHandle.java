@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an action sees of its {@link CodeAttempt}. It lets any look-ups through, and one {@link
  * Effect}. Any thread may use it.
- *
- * <p>An outcome that comes by way of the action's own futures may be a timer's, which gave up on
- * the answer. So the action is run once more, on a {@link #rerun} that has the answer at hand.
  */
 final class AttemptHandle implements Attempt {
   static final String NOTHING_FOLLOWS =
@@ -88,26 +85,6 @@ final class AttemptHandle implements Attempt {
   /** Why something was not let through. Nothing later is, and the attempt fails even if caught. */
   private @Nullable Exception objection;
 
-  /** Whether the action had cut short a wait for the answer, and was not seen to wait again. */
-  private boolean resultInDoubt;
-
-  /** Whether it has given a result that was not seen to wait for the answer. */
-  private boolean resultUntraced;
-
-  /** The answer with which its request was applied. */
-  private Http.@Nullable Response answer;
-
-  /** In a rerun, that answer. Nothing of the effect is then sent. */
-  private Http.@Nullable Response known;
-
-  /** The thread that is in the action's {@code run} or {@code undo}. */
-  private @Nullable Thread running;
-
-  /** Whether that method itself built the request, and whether it handed over. */
-  private boolean builtAtOnce;
-
-  private boolean handedOverAtOnce;
-
   AttemptHandle(CodeAttempt flight, Deliveries deliveries, Call call) {
     this.flight = flight;
     this.deliveries = deliveries;
@@ -121,32 +98,8 @@ final class AttemptHandle implements Attempt {
 
   /** Lets the action begin, now that the call's mark is durable. */
   synchronized void open() throws NotSentException {
-    if (known == null) {
-      requireInTime();
-    }
+    requireInTime();
     opened = true;
-    running = Thread.currentThread();
-  }
-
-  /**
-   * Once the action has given an outcome that a rerun could prove or put right, closes this handle
-   * and returns the one for that. Otherwise it returns null.
-   */
-  synchronized @Nullable AttemptHandle rerun(Call call) {
-    boolean unproven = resultInDoubt || handOverInDoubt() || (resultUntraced && builtAtOnce);
-    if (closed || objection != null || answer == null || !unproven) {
-      return null;
-    }
-    closed = true;
-    AttemptHandle rerun = new AttemptHandle(flight, deliveries, call);
-    rerun.repeats = repeats;
-    rerun.known = answer;
-    return rerun;
-  }
-
-  /** Whether this rerun's action has had its answer before any timer could give up on it. */
-  synchronized boolean tookKnownAnswer() {
-    return builtAtOnce && effect.state() == EffectState.APPLIED;
   }
 
   synchronized boolean opened() {
@@ -156,7 +109,6 @@ final class AttemptHandle implements Attempt {
   /** The action has returned that stage. Any but its effect's may involve a client of its own. */
   @SuppressWarnings("ReferenceEquality")
   synchronized void returned(CompletionStage<?> stage) {
-    running = null;
     effectIsAll |= stage == effectStage;
     result = stage instanceof ActionStage<?> own ? own.origin() : null;
   }
@@ -196,28 +148,23 @@ final class AttemptHandle implements Attempt {
       objection =
           effect.retryFor(
               "The action returned a result, but its request or blocking call has not succeeded. Wait for it, and pass attempt.http a reader to accept an answer such as 404");
-    } else if (!ofUndo && effect.stands()) {
-      StageOrigin answered = requireNonNull(effectStage).origin();
-      resultUntraced = !answered.isAwaitedBy(result);
-      resultInDoubt = resultUntraced && answered.mayHaveBeenGivenUp();
-    }
-  }
-
-  private boolean handOverInDoubt() {
-    return handOver != null
+    } else if (!ofUndo
         && effect.stands()
-        && !(known != null && handedOverAtOnce)
-        && !handOver.follows(requireNonNull(effectStage).origin());
+        && requireNonNull(effectStage).origin().mayBeReplacedIn(result)) {
+      objection =
+          effect.retryFor(
+              "The action's result may come of a stage that it ended before the answer, as by a time-out. Chain to the stage of attempt.http or attempt.blocking itself, with no Async method, and give the step a time limit");
+    }
   }
 
   /** The failure with which the attempt ends, whatever its action gave, or null. */
   synchronized @Nullable Exception objection() {
-    if (objection == null && resultInDoubt) {
+    if (objection == null
+        && handOver != null
+        && effect.stands()
+        && !handOver.follows(requireNonNull(effectStage).origin())) {
       return effect.retryFor(
-          "The action's result may come of a stage that it ended before the answer, as by a time-out. Chain to the stage of attempt.http or attempt.blocking itself, with no Async method, and give the step a time limit");
-    } else if (objection == null && handOverInDoubt()) {
-      return effect.retryFor(
-          "An action whose effect has been applied hands over by returning attempt.then from thenCompose on that effect's stage. A stage that was timed out, thenComposeAsync, an Either stage, allOf and a future that the attempt did not give may have given up on the effect. Chain to the stage of attempt.http or attempt.blocking itself, and wait for anything else before the effect, or in the successor");
+          "An action whose effect has been applied hands over by returning attempt.then from thenCompose on that effect's stage. A stage that was timed out, an Async or Either stage, allOf and a future that the attempt did not give may have given up on the effect. Chain to the stage of attempt.http or attempt.blocking itself, and wait for anything else before the effect, or in the successor");
     }
     return objection;
   }
@@ -341,10 +288,6 @@ final class AttemptHandle implements Attempt {
   private CompletionStage<Http.Response> send(Http.Request request, SavedRequest fresh) {
     SavedRequest saved;
     synchronized (this) {
-      builtAtOnce |= Thread.currentThread().equals(running);
-      if (known != null) {
-        return answerAgain(known, fresh);
-      }
       if (repeats.progress().request() != null && !effect.mayBeLetIn()) {
         repeats = repeats.with(repeats.turnedAway(flight.requestsInDoubt()));
       }
@@ -356,16 +299,6 @@ final class AttemptHandle implements Attempt {
       repeats = repeats.with(repeats.progress().sending(List.of(saved)));
     }
     return flight.sendOnceSaved(saved, Outgoing.traced(saved.rebuild(request, fresh), trace));
-  }
-
-  private CompletionStage<Http.Response> answerAgain(Http.Response same, SavedRequest fresh) {
-    try {
-      repeats.admit(fresh, false, false);
-    } catch (Failure another) {
-      throw object(another);
-    }
-    effect.left();
-    return CompletableFuture.completedFuture(same);
   }
 
   @Override
@@ -454,7 +387,6 @@ final class AttemptHandle implements Attempt {
               "An action can't hand over until its effect is settled. Its reader or blocking code must return, or throw a Refusal: Refusal.keyChecked if it may have been applied"));
     }
     next = successor;
-    handedOverAtOnce = Thread.currentThread().equals(running);
     handOver = new StageOrigin(stages, null);
     ActionStage<R> stage = new ActionStage<>(handOver, false);
     stage.deliver(null, null);
@@ -521,35 +453,23 @@ final class AttemptHandle implements Attempt {
     synchronized (this) {
       effectStage = stage;
     }
-    Deliveries.Listener<A> listener =
+    return deliveries.relay(
+        source,
+        reader,
         (answer, thrown) -> {
           // An action that has ended the stage itself, as by orTimeout, will not hear of this.
           EffectState end = stage.isDone() ? EffectState.UNKNOWN : judge.judge(answer, thrown);
           boolean byStatus = thrown == null && end != EffectState.APPLIED;
           effectEnded(
               end,
-              answer,
               byStatus && answer instanceof Http.Response response
                   ? response.retryLater()
                   : thrown);
-        };
-    return isRerun()
-        ? Deliveries.atOnce(source, reader, listener, stage)
-        : deliveries.relay(source, reader, listener, stage);
+        },
+        stage);
   }
 
-  private synchronized boolean isRerun() {
-    return known != null;
-  }
-
-  private synchronized void effectEnded(
-      EffectState end, @Nullable Object given, @Nullable Throwable cause) {
-    answer =
-        end == EffectState.APPLIED
-                && repeats.progress().request() != null
-                && given instanceof Http.Response response
-            ? response
-            : null;
+  private synchronized void effectEnded(EffectState end, @Nullable Throwable cause) {
     effect.ended(effect.state() == EffectState.ASKED ? EffectState.UNSENT : end, cause);
   }
 }

@@ -16,6 +16,7 @@ import dev.skald.core.port.NotSentException;
 import dev.skald.core.request.ResultCode;
 import dev.skald.core.usercode.Failure;
 import dev.skald.core.usercode.FatalWork;
+import dev.skald.core.usercode.SlowCode;
 import dev.skald.core.usercode.UserCode;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.catalog.CodeName;
@@ -36,12 +37,6 @@ final class CodeAttempt extends InFlightCall {
   private final BodyBudget.Share share = throttle.bodies.open();
   private final Deliveries deliveries = new Deliveries(this);
   private final AttemptHandle attempt;
-
-  /** That of the action's second run, if its first gave an outcome that may be a timer's. */
-  private @Nullable AttemptHandle rerun;
-
-  /** Whose outcome counts. Only the first run says what became of the effect. */
-  private AttemptHandle decisive;
 
   private final FailedLogins failedLogins;
 
@@ -85,7 +80,7 @@ final class CodeAttempt extends InFlightCall {
     onlyLoginsFailed = !restored && failedLogins.take(code.key(), choice.call().stats());
     env = home.context().env;
     inNextTurn = home.inNextTurn();
-    decisive = attempt = new AttemptHandle(this, deliveries, code.call());
+    attempt = new AttemptHandle(this, deliveries, code.call());
   }
 
   @Override
@@ -102,7 +97,7 @@ final class CodeAttempt extends InFlightCall {
       return;
     }
     try {
-      Stages.onEnd(beginWhereFit(), (result, thrown) -> endFromAnyThread(attempt, result, thrown));
+      Stages.onEnd(beginWhereFit(), this::endFromAnyThread);
     } catch (Refusal | Failure failure) {
       if (!attempt.opened()) {
         takeBackCount(); // Its code is paused or put off.
@@ -116,40 +111,35 @@ final class CodeAttempt extends InFlightCall {
     Address owner = call().owner();
     CodeName name = code.codeName();
     sequel = home().context().user.sequelOf(owner, name, input);
-    if (!env.slowCode().isSlow(name, owner)) {
-      return home().context().user.run(owner, name, input, () -> open(attempt));
+    SlowCode slowCode = env.slowCode();
+    if (!slowCode.isSlow(name, owner)) {
+      return home().context().user.run(owner, name, input, this::open);
     }
     home().context().user.check(owner, name);
-    return openAside(attempt).thenCompose(stage -> stage);
-  }
-
-  private CompletionStage<CompletionStage<?>> openAside(AttemptHandle handle) {
-    Address owner = call().owner();
-    CodeName name = code.codeName();
     home().context().counters.ranAside(name);
     Callable<CompletionStage<?>> timed =
         () -> {
           long began = loop.nanos();
           try {
-            return open(handle);
+            return open();
           } catch (RuntimeException thrown) {
             throw new Failure(ResultCode.FAILED, Failure.describe(thrown));
           } finally {
-            env.slowCode().ran(name, owner, loop.nanos() - began);
+            slowCode.ran(name, owner, loop.nanos() - began);
           }
         };
-    return beginBlocking(timed);
+    return beginBlocking(timed).thenCompose(stage -> stage);
   }
 
-  private CompletionStage<?> open(AttemptHandle handle) throws Failure {
+  private CompletionStage<?> open() throws Failure {
     try {
-      handle.open();
+      attempt.open();
     } catch (NotSentException late) {
       return CompletableFuture.failedFuture(late);
     }
     try {
-      CompletionStage<?> stage = code.run(action(), handle);
-      handle.returned(stage);
+      CompletionStage<?> stage = code.run(action(), attempt);
+      attempt.returned(stage);
       return stage;
     } catch (RetryLater later) {
       return CompletableFuture.failedFuture(later);
@@ -294,65 +284,20 @@ final class CodeAttempt extends InFlightCall {
     return Math.max(1, deadline() - DEADLINE_GRACE_MILLIS - loop.millis());
   }
 
-  private void endFromAnyThread(
-      AttemptHandle handle, @Nullable Object result, @Nullable Throwable thrown) {
+  private void endFromAnyThread(@Nullable Object result, @Nullable Throwable thrown) {
     if (thrown == null) {
       // Now, since an answer that comes before the loop gets to the result is no part of it.
-      handle.gaveResult(code.call().purpose() == Call.Purpose.UNDO);
+      attempt.gaveResult(code.call().purpose() == Call.Purpose.UNDO);
     } else {
-      handle.failed(Ending.unwrap(thrown));
+      attempt.failed(Ending.unwrap(thrown));
     }
     Runnable task =
         () -> {
-          if (ended() || (rerun != null && !handle.equals(rerun))) {
-            return;
-          }
-          decisive = handle;
           value = result;
-          AttemptHandle again = thrown == null && rerun == null ? attempt.rerun(code.call()) : null;
-          if (again == null) {
-            end(thrown);
-          } else {
-            runAgain(again);
-          }
+          end(thrown);
         };
     completion = task;
     loop.execute(task);
-  }
-
-  /** It has a time-out of its own, since it waits again for whatever follows the answer. */
-  private void runAgain(AttemptHandle again) {
-    rerun = again;
-    restartTimeout();
-    continueInTurn(
-        () -> {
-          if (ended()) {
-            return false;
-          } else if (env.slowCode().isSlow(code.codeName(), call().owner())) {
-            Stages.onEnd(
-                openAside(again), (stage, thrown) -> loop.execute(() -> follow(again, stage)));
-          } else {
-            follow(again, openOrNull(again));
-          }
-          return true;
-        });
-  }
-
-  private @Nullable CompletionStage<?> openOrNull(AttemptHandle again) {
-    try {
-      return open(again);
-    } catch (Failure | RuntimeException thrown) {
-      return null;
-    }
-  }
-
-  /** A rerun that has not taken the answer at once shows nothing, so the first run's end stands. */
-  private void follow(AttemptHandle again, @Nullable CompletionStage<?> stage) {
-    if (stage != null && again.tookKnownAnswer()) {
-      Stages.onEnd(stage, (result, thrown) -> endFromAnyThread(again, result, thrown));
-    } else {
-      end(null);
-    }
   }
 
   @Override
@@ -378,7 +323,7 @@ final class CodeAttempt extends InFlightCall {
   @Override
   Ending conclude() throws Failure {
     requireNonNull(sequel).acquit();
-    Action<?, ?> next = decisive.next();
+    Action<?, ?> next = attempt.next();
     if (next == null) {
       return new Ending.Applied(code.encodeResult(value));
     }
@@ -394,9 +339,6 @@ final class CodeAttempt extends InFlightCall {
   @Override
   void close() {
     attempt.close();
-    if (rerun != null) {
-      rerun.close();
-    }
     if (hasOpenWork()) {
       // These are all that is kept, since blocking code may never return.
       OpenWork work = open;
@@ -439,7 +381,7 @@ final class CodeAttempt extends InFlightCall {
 
   @Override
   @Nullable Exception objection() {
-    return decisive.objection();
+    return attempt.objection();
   }
 
   @Override

@@ -52,14 +52,7 @@ final class Deliveries {
     return stage;
   }
 
-  /** The same with no turn between, for an answer that the action has had before. */
-  static <A, T> CompletionStage<T> atOnce(
-      CompletionStage<A> source, Reader<A, T> reader, Listener<A> listener, ActionStage<T> stage) {
-    Stages.onEnd(source, (answer, cause) -> deliver(answer, cause, reader, listener, stage));
-    return stage;
-  }
-
-  private static <A, T> boolean deliver(
+  private <A, T> boolean deliver(
       A answer,
       @Nullable Throwable cause,
       Reader<A, T> reader,

@@ -337,11 +337,6 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     }
   }
 
-  /** Gives it its whole time-out again. Its effect must have ended. */
-  final void restartTimeout() {
-    deadline = loop.millis() + timeout() + DEADLINE_GRACE_MILLIS;
-  }
-
   /** The last moment at which a change may leave. */
   long sendBy() {
     return Math.min(Math.min(keyEndsAt, deadline), markedAt + sendingMillis(policy));

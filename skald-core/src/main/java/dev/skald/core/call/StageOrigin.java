@@ -108,18 +108,19 @@ final class StageOrigin {
   }
 
   /**
-   * Whether a result is seen to have waited for this effect's answer.
+   * Whether a result may stand in for this effect's answer. Once the action has cut short a stage
+   * that may have waited for that answer, a result must be seen to have waited for it.
    *
    * @param result null for a future that the attempt did not give
    */
-  boolean isAwaitedBy(@Nullable StageOrigin result) {
-    return result != null && ancestry(List.of(result), deliveredAt).contains(this);
-  }
-
-  /** Whether the action has cut short a stage that may have waited for this effect's answer. */
-  boolean mayHaveBeenGivenUp() {
+  boolean mayBeReplacedIn(@Nullable StageOrigin result) {
     long answeredAt = deliveredAt;
-    return family.cut.stream().anyMatch(stage -> stage.cutAt < answeredAt && stage.mayAwait(this));
+    for (StageOrigin stage : family.cut) {
+      if (stage.cutAt < answeredAt && stage.mayAwait(this)) {
+        return result == null || !ancestry(List.of(result), answeredAt).contains(this);
+      }
+    }
+    return false;
   }
 
   private boolean mayAwait(StageOrigin effect) {
