@@ -17,3 +17,15 @@
 The machine's other cores were overloaded, so the times say little. Those runs narrowed the window only while the host was congested. After other changes, that refused 16% of the checkouts in `CostlyWorkTest`. We suppose that the queue stood on another host, while the parent's was only busy. 
 
 **What that fix left.** In the one run in which we timed them, all the refusals came in the first 5 s. The nodes were cold, and the first wide steps of a shard each take a share that is right only for those that have come so far. Beginning every step narrow would mend that, but a step of 100 slow children would then need three round trips in place of one. We did not build it.
+
+**A smaller window** was tried next, with 64 places for 256. The machine was crowded, and the runs did not alternate.
+
+| cores | places | the tree's time, s | starts refused | of those, in the first 10 s |
+| --- | --- | --- | --- | --- |
+| 4 | 256 | 38, 34 | 44, 36 | all |
+| 4 | 64 | 71, 63 | 29, 37 | all |
+| 2 | 256 | 64 | 184, or 14% | 109 |
+| 2 | 64 | 97 | 89, or 5% | 78 |
+
+The check passes more easily only because the tree takes longer, so we kept 256. Most refusals come while the nodes are cold, whatever the window.
+The rest come as the tree finishes, when single sagas' steps wait in the same lane as the children's. We expect that a fix needs a lane and a class of work for wide steps, which is a change of format.

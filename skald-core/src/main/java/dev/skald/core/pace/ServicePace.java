@@ -238,6 +238,8 @@ public final class ServicePace {
   void leave(Member member) {
     members.remove(member);
     burstRate *= 1 - member.share / share;
+    // Its calls would pass for a burst of those that stay.
+    demand = Math.max(0, demand - member.calls);
     addUp();
   }
 
