@@ -1,11 +1,9 @@
 package dev.skald.kafka;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.skald.kafka.EarlierDeadLetters.Match;
 import dev.skald.kafka.Loss.Replay;
-import dev.skald.model.wire.SinkMarks.Mark;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a task may take a partition's records, and which. The sink's settings must be
- * those that it last ran with, or {@link SettingsChange} must grant them. The cluster must be in
- * the history in which the sink began, or {@link Loss} must admit the partition.
+ * Decides whether a task may take a partition's records, and which. {@link SettingsChange} must
+ * find that it is the turn of the task's settings. The cluster must be in the history in which the
+ * sink began, or {@link Loss} must admit the partition.
  */
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
@@ -35,11 +33,14 @@ final class Admission {
   private static final class Start {
     final long offset;
     Map<Long, Match> deadLetters = Map.of();
+    long floor;
     long ceiling = Long.MAX_VALUE;
+    boolean sought;
     volatile boolean admitted;
 
     Start(long offset) {
       this.offset = offset;
+      floor = offset;
     }
   }
 
@@ -50,10 +51,12 @@ final class Admission {
   private final Map<TopicPartition, Start> starts = new ConcurrentHashMap<>();
   private volatile boolean admitsAll;
   private volatile @Nullable String objection;
-  private volatile Map<String, Mark> floors = Map.of();
+  private volatile Tenure tenure = Tenure.WHOLE;
+  private volatile String stamp = "";
+  private boolean accepted;
 
   /** Null until the settings have been accepted, and in the history in which the sink began. */
-  private @Nullable Loss loss;
+  private volatile @Nullable Loss loss;
 
   Admission(SinkConfig config, SinkNotes notes, HistoryWatch history, Topics topics) {
     this.config = config;
@@ -89,13 +92,37 @@ final class Admission {
 
   /** Whether a record of an admitted partition belongs to earlier or later settings of the sink. */
   boolean isForOtherSettings(TopicPartition partition, SinkRecord record) {
-    Mark floor = floors.isEmpty() ? null : floors.get(partition.toString());
-    long offset = record.originalKafkaOffset();
-    // The time tells it from a record of a topic that has been made again.
-    return offset >= ceilingOf(partition)
-        || (floor != null
-            && offset < floor.offset()
-            && requireNonNullElse(record.timestamp(), 0L) <= floor.time());
+    return record.originalKafkaOffset() >= ceilingOf(partition)
+        || tenure.isBelowFloor(partition, record);
+  }
+
+  /** What admitted records' keys must have to pass the shards' fences. */
+  String stamp() {
+    return stamp;
+  }
+
+  /** Where the partition's start was moved to, past records of earlier settings, or else 0. */
+  long floorOf(TopicPartition partition) {
+    Start start = starts.get(partition);
+    return start != null && start.admitted && start.floor > start.offset ? start.floor : 0;
+  }
+
+  /** The same, but only once for each assignment. */
+  long takeFloorOf(TopicPartition partition) {
+    Start start = admitted(partition);
+    long floor = start.sought ? 0 : floorOf(partition);
+    start.sought = true;
+    return floor;
+  }
+
+  boolean hasCeilings() {
+    return tenure.hasCeilings();
+  }
+
+  String adviceAtCeilings() {
+    return "The task has reached the offsets at which you changed the sink. Once every task says so,"
+        + " make that change again. To go on with these settings instead, "
+        + requireNonNull(loss).offerToTakeAll();
   }
 
   /** The offset at which these settings were changed in a time that was lost, or the largest. */
@@ -147,47 +174,45 @@ final class Admission {
 
   private void decide() throws Objection, ExecutionException, InterruptedException {
     try {
-      if (loss == null) {
+      if (!accepted) {
         String present = history.own();
         ShardLists shards = new ShardLists(notes.transport(), present);
         String began = notes.history().read(present);
         Loss found = began.equals(present) ? null : new Loss(config, notes, shards, topics, began);
-        floors = new SettingsChange(config, notes, shards, topics, found).admit();
+        tenure = new SettingsChange(config, notes, shards, topics, found).admit();
+        stamp = tenure.changes().stamp();
         loss = found;
+        accepted = true;
       }
-      if (loss == null) {
+      if (loss == null && tenure.equals(Tenure.WHOLE)) {
         admitsAll = true;
       } else {
-        admitAfter(loss);
+        admitWaiting();
       }
     } finally {
       topics.disconnect();
     }
   }
 
-  private void admitAfter(Loss found) throws Objection, ExecutionException, InterruptedException {
+  private void admitWaiting() throws Objection, ExecutionException, InterruptedException {
     Map<TopicPartition, Start> waiting = new HashMap<>(starts);
     waiting.values().removeIf(start -> start.admitted);
-    ChangeLeave leave = config.changeLeave;
-    boolean changedSince = leave.ends(config.digest());
-    if (changedSince) {
-      for (TopicPartition partition : waiting.keySet()) {
-        found.requireSameTopic(partition, leave);
-      }
-    }
+    Loss found = loss;
     Map<TopicPartition, Replay> replays = new HashMap<>();
     for (var each : waiting.entrySet()) {
-      long start = each.getValue().offset;
-      Replay whole = found.admit(each.getKey(), start, floors, starts.keySet());
-      replays.put(each.getKey(), new Replay(Math.max(start, whole.from()), whole.to()));
+      TopicPartition partition = each.getKey();
+      Start start = each.getValue();
+      start.floor = tenure.floorFrom(start.offset, partition, topics);
+      start.ceiling = Math.max(start.floor, tenure.ceilingOf(partition, topics));
+      if (found != null) {
+        Replay whole = found.admit(partition, start.offset, tenure, starts.keySet());
+        replays.put(partition, new Replay(Math.max(start.floor, whole.from()), whole.to()));
+      }
     }
     EarlierDeadLetters deadLetters = new EarlierDeadLetters(config, topics, replays);
     waiting.forEach(
         (partition, start) -> {
           start.deadLetters = deadLetters.in(partition);
-          if (changedSince) {
-            start.ceiling = requireNonNullElse(leave.offsetOf(partition.toString()), start.offset);
-          }
           start.admitted = true;
         });
   }

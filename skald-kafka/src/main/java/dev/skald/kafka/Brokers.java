@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@link Topics} with a consumer that has the settings of the task's own, but joins no group.
- * It connects only after a loss, or at a change that seems unsafe. Only one thread may use it.
+ * It connects only after a loss, below a floor, or at a change that seems unsafe. Only one thread
+ * may use it.
  */
 final class Brokers implements Topics {
   private static final String OVERRIDE = "consumer.override.";
@@ -114,7 +115,8 @@ final class Brokers implements Topics {
   /** Connect's API does not give these. ConnectorsIT shows that the fields are still there. */
   private Map<String, Object> workersSettings() {
     try {
-      AbstractConfig worker = (AbstractConfig) field(field(context, "sinkTask"), "workerConfig");
+      Object task = field(context, "sinkTask").get(context);
+      AbstractConfig worker = (AbstractConfig) field(task, "workerConfig").get(task);
       Map<String, Object> settings = new HashMap<>(worker.originalsWithPrefix("consumer."));
       settings.putIfAbsent(BOOTSTRAP_SERVERS_CONFIG, worker.getList(BOOTSTRAP_SERVERS_CONFIG));
       return settings;
@@ -128,9 +130,9 @@ final class Brokers implements Topics {
     }
   }
 
-  private static Object field(Object owner, String name) throws ReflectiveOperationException {
+  static Field field(Object owner, String name) throws ReflectiveOperationException {
     Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);
-    return field.get(owner);
+    return field;
   }
 }

@@ -4,6 +4,7 @@ import dev.skald.client.Transport;
 import dev.skald.kafka.SinkNotes.Note;
 import dev.skald.model.wire.SinkMarks.Mark;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -120,17 +121,23 @@ final class Loss {
     return notes.partition(partition).read("no offset");
   }
 
-  /** Whether all those partitions have been admitted, or the operator has given leave. */
-  boolean isAnswered(Set<String> partitions) throws ExecutionException, InterruptedException {
-    if (hasLeave() || takesAll()) {
-      return true;
-    }
-    for (String partition : partitions) {
-      if (replayIn(noteOf(Topics.partitionNamed(partition)), present) == null) {
+  /** Whether every partition that the sink has marked and still reads has been admitted. */
+  boolean isRewound() throws ExecutionException, InterruptedException {
+    List<TopicPartition> partitions =
+        shards.highest(SettledMarks.listOf(config)).keySet().stream()
+            .map(Topics::partitionNamed)
+            .filter(config::reads)
+            .toList();
+    for (TopicPartition partition : partitions) {
+      if (replayIn(noteOf(partition), present) == null) {
         return false;
       }
     }
     return !partitions.isEmpty();
+  }
+
+  boolean isAnswered() throws ExecutionException, InterruptedException {
+    return hasLeave() || takesAll() || isRewound();
   }
 
   private String leave() {
@@ -150,25 +157,8 @@ final class Loss {
     return leaveToTakeAll().equals(config.getString(SinkConfig.ALLOW_LOSS));
   }
 
-  /** Ends a status that has just named {@code skald.allow.change}. */
   String offerToTakeAll() {
-    return "remove that setting and set %s to %s"
-        .formatted(SinkConfig.ALLOW_LOSS, leaveToTakeAll());
-  }
-
-  /** A leave's offsets don't say whether they are of a topic or of its successor. */
-  void requireSameTopic(TopicPartition partition, ChangeLeave change)
-      throws Objection, ExecutionException, InterruptedException {
-    Mark kept = intact().getOrDefault(partition.toString(), UNMARKED);
-    Long ceiling = change.offsetOf(partition.toString());
-    if (topics.endOf(partition, kept) < kept.offset()
-        || (ceiling != null && ceiling > topics.end(partition))) {
-      throw new Objection(
-          ("%s The topic of %s may have been made again, so the sink can't tell which settings its"
-                  + " records had from the offsets in %s. Choose the settings that are to have all"
-                  + " the lost records, %s")
-              .formatted(news(), partition, SinkConfig.ALLOW_CHANGE, offerToTakeAll()));
-    }
+    return "set %s to %s".formatted(SinkConfig.ALLOW_LOSS, leaveToTakeAll());
   }
 
   String news() {
@@ -178,17 +168,14 @@ final class Loss {
 
   /** Admits the partition for the rest of this history. An objection covers those assigned too. */
   Replay admit(
-      TopicPartition partition,
-      long start,
-      Map<String, Mark> floors,
-      Collection<TopicPartition> assigned)
+      TopicPartition partition, long start, Tenure tenure, Collection<TopicPartition> assigned)
       throws Objection, ExecutionException, InterruptedException {
     String noted = noteOf(partition);
     Replay earlier = replayIn(noted, present);
     if (earlier != null) {
       return earlier;
     }
-    Proof proof = prove(partition, floors);
+    Proof proof = prove(partition, tenure);
     boolean chosen = start == 0 || noted.equals(setTo(start, present));
     // From an offset that has left the topic, the consumer may jump to its end.
     if (hasLeave() ? start < proof.first : !(chosen && proof.allows(start))) {
@@ -200,7 +187,7 @@ final class Loss {
                   start,
                   start < proof.first ? ", which has left the topic" : "",
                   Math.min(start, proof.to),
-                  advice(floors, assigned)));
+                  advice(tenure, assigned)));
     }
     Replay replay = new Replay(proof.safe(), topics.end(partition));
     notes.partition(partition).write(present + REPLAYS + replay.from + " " + replay.to);
@@ -214,16 +201,15 @@ final class Loss {
     return intact;
   }
 
-  private Proof prove(TopicPartition partition, Map<String, Mark> floors)
+  private Proof prove(TopicPartition partition, Tenure tenure)
       throws ExecutionException, InterruptedException {
     long first = topics.first(partition);
     Mark kept = intact().getOrDefault(partition.toString(), UNMARKED);
-    Mark floor = floors.getOrDefault(partition.toString(), UNMARKED);
-    long begins = Math.max(first, topics.endOf(partition, floor));
+    long begins = tenure.floorFrom(first, partition, topics);
     return new Proof(first, begins, kept.from(), topics.endOf(partition, kept));
   }
 
-  private String advice(Map<String, Mark> floors, Collection<TopicPartition> assigned)
+  private String advice(Tenure tenure, Collection<TopicPartition> assigned)
       throws ExecutionException, InterruptedException {
     Set<String> partitions = new TreeSet<>(intact().keySet());
     assigned.forEach(partition -> partitions.add(partition.toString()));
@@ -231,7 +217,7 @@ final class Loss {
     Map<String, Long> gaps = new TreeMap<>();
     Map<String, Long> gone = new TreeMap<>();
     for (String partition : partitions) {
-      Proof proof = prove(Topics.partitionNamed(partition), floors);
+      Proof proof = prove(Topics.partitionNamed(partition), tenure);
       if (proof.hasGap()) {
         gaps.put(partition, proof.to);
       } else {
@@ -253,6 +239,10 @@ final class Loss {
       advice.append(
           " These need your leave, since records before them may be lost and can't be read again: %s."
               .formatted(gone));
+    }
+    if (tenure.returns()) {
+      advice.append(
+          " For a part of that time the sink had other settings. Put those back when the status asks.");
     }
     return advice
         + " With your leave every partition goes on from where it is, without whatever is lost before that. To give it, set %s to %s"

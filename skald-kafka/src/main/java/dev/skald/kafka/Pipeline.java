@@ -43,6 +43,9 @@ final class Pipeline implements AutoCloseable {
   /** Partitions with an unreadable record and nowhere to put it. Nothing after it is sent. */
   private final Set<TopicPartition> halted = new HashSet<>();
 
+  /** Partitions that have been read past their ceilings, though no record may lie just below. */
+  private final Set<TopicPartition> exhausted = new HashSet<>();
+
   /**
    * A record that waits for its fields' types or its partition's admission, and all that came after
    * it.
@@ -81,10 +84,16 @@ final class Pipeline implements AutoCloseable {
     history = new HistoryWatch(transport, notes);
     admission = new Admission(config, notes, history, topics);
     marks = new SettledMarks(transport, history, config, clock);
+    CallKeys keys = new CallKeys(config, admission::stamp);
     Target target =
         config.startsSagas()
-            ? new SagaTarget(new SagaStarter(transport, options), history, type)
-            : new ObjectTarget(transport, history, new CallKeys(config), type, deadLetters != null);
+            ? new SagaTarget(
+                new SagaStarter(transport, options),
+                history,
+                new UpgradeWatch(transport),
+                keys,
+                type)
+            : new ObjectTarget(transport, history, keys, type, deadLetters != null);
     ReplayGuard guard = new ReplayGuard(transport, config, clock);
     Thread.Builder builder =
         Thread.ofPlatform()
@@ -106,6 +115,27 @@ final class Pipeline implements AutoCloseable {
   /** Until this holds, the partition must stay where it is, for {@link #settled} to see. */
   boolean admits(TopicPartition partition) {
     return admission.admits(partition);
+  }
+
+  /** Where Connect must move those admitted partitions to, past records of earlier settings. */
+  Map<TopicPartition, Long> takeFloors(List<TopicPartition> partitions) {
+    Map<TopicPartition, Long> floors = new HashMap<>();
+    partitions.forEach(partition -> floors.put(partition, admission.takeFloorOf(partition)));
+    floors.values().removeIf(floor -> floor == 0);
+    return floors;
+  }
+
+  boolean hasCeilings() {
+    return admission.hasCeilings();
+  }
+
+  long ceilingOf(TopicPartition partition) {
+    return admission.ceilingOf(partition);
+  }
+
+  /** Hears that every record below the partition's ceiling has been added. */
+  void exhaust(TopicPartition partition) {
+    exhausted.add(partition);
   }
 
   void add(SinkRecord record) {
@@ -239,16 +269,16 @@ final class Pipeline implements AutoCloseable {
         && safe.entrySet().stream()
             .allMatch(each -> each.getValue().offset() >= admission.ceilingOf(each.getKey()))
         && marks.allWritten()) {
-      throw new ConnectException(
-          ("The task has reached the offsets at which you changed the sink. Once every task says so,"
-                  + " make that change again. To go on with these settings instead, remove %s")
-              .formatted(SinkConfig.ALLOW_CHANGE));
+      throw new ConnectException(admission.adviceAtCeilings());
     }
   }
 
   private Map<TopicPartition, OffsetAndMetadata> safeOffsets(
       Map<TopicPartition, OffsetAndMetadata> read) {
     Map<TopicPartition, OffsetAndMetadata> safe = new HashMap<>(read);
+    for (TopicPartition partition : exhausted) {
+      safe.replace(partition, new OffsetAndMetadata(ceilingOf(partition)));
+    }
     backlogs.forEach(
         (partition, backlog) ->
             safe.computeIfPresent(partition, (unused, end) -> backlog.resumeAt(end)));
@@ -258,10 +288,16 @@ final class Pipeline implements AutoCloseable {
           (unused, end) ->
               new OffsetAndMetadata(Math.min(end.offset(), record.originalKafkaOffset())));
     }
-    safe.replaceAll(
-        (partition, end) ->
-            new OffsetAndMetadata(Math.min(end.offset(), admission.ceilingOf(partition))));
+    safe.replaceAll((partition, end) -> withinTenure(partition, end.offset()));
     return safe;
+  }
+
+  /** Connect takes an offset that it was moved to for committed, unless the metadata differs. */
+  private OffsetAndMetadata withinTenure(TopicPartition partition, long offset) {
+    long floor = admission.floorOf(partition);
+    return floor > 0 && offset <= floor
+        ? new OffsetAndMetadata(floor, "Earlier records were for earlier settings")
+        : new OffsetAndMetadata(Math.min(offset, ceilingOf(partition)));
   }
 
   void revoke(TopicPartition partition) {
@@ -269,6 +305,7 @@ final class Pipeline implements AutoCloseable {
     marks.revoke(partition);
     positions.remove(partition);
     halted.remove(partition);
+    exhausted.remove(partition);
     unread.removeIf(record -> partitionOf(record).equals(partition));
     Backlog backlog = backlogs.remove(partition);
     if (backlog != null) {

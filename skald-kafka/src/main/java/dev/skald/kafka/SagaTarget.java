@@ -3,6 +3,7 @@ package dev.skald.kafka;
 import dev.skald.client.SagaStarter;
 import dev.skald.client.SkaldException;
 import dev.skald.client.StartKey;
+import dev.skald.model.wire.Format;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,9 +18,17 @@ final class SagaTarget implements Target {
 
   private final SagaStarter starter;
   private final HistoryWatch history;
+  private final UpgradeWatch upgrade;
+  private final CallKeys keys;
   private final String type;
 
-  SagaTarget(SagaStarter starter, HistoryWatch history, String type) {
+  /** A node of 0.6.0 would store a refusal under a key that no other task would send. */
+  private volatile boolean namesSink;
+
+  SagaTarget(
+      SagaStarter starter, HistoryWatch history, UpgradeWatch upgrade, CallKeys keys, String type) {
+    this.upgrade = upgrade;
+    this.keys = keys;
     this.starter = starter;
     this.history = history;
     this.type = type;
@@ -33,11 +42,14 @@ final class SagaTarget implements Target {
       return Collections.nCopies(
           batch.size(), new Outcome(503, "The node is not known to be in this task's history"));
     }
+    boolean named = namesSink || upgrade.format() >= Format.V7;
+    namesSink = named;
     // Starts race each other, so only the first with each id goes.
     Map<String, Future<?>> starts = new HashMap<>();
     for (Delivery delivery : batch) {
       Message message = delivery.message();
-      StartKey key = new StartKey(delivery.idempotencyKey(), lastChance);
+      StartKey key =
+          new StartKey(named ? keys.ofStart(delivery) : delivery.idempotencyKey(), lastChance);
       starts.computeIfAbsent(message.key(), id -> starter.start(type, id, message.body(), key));
     }
     List<Outcome> outcomes = new ArrayList<>();

@@ -1,8 +1,11 @@
 package dev.skald.kafka;
 
+import dev.skald.kafka.Changes.Change;
+import dev.skald.model.wire.Format;
 import dev.skald.model.wire.SinkMarks;
 import dev.skald.model.wire.SinkMarks.Mark;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -11,165 +14,230 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a record from being applied under two sets of settings, which could make two calls of it. A
- * change needs the operator's leave. Unless it is only of handlers, it is granted only if every
- * record below the furthest one applied is settled. The settled mark becomes the partition's floor,
- * and records below it are passed over from then on.
- *
- * @param loss null in the history in which the sink began
+ * Finds which records a task's settings may take. The sink's {@link Changes} give each record to
+ * one set of settings, and only the set whose turn it is may run. That is the latest, unless some
+ * shard has lost records from before a change. A change is granted once, and no loss undoes it.
  */
-record SettingsChange(
-    SinkConfig config, SinkNotes notes, ShardLists shards, Topics topics, @Nullable Loss loss) {
-  private static final String NEVER = "never changed";
+final class SettingsChange {
+  private final SinkConfig config;
+  private final SinkNotes notes;
+  private final ShardLists shards;
+  private final ChangeStore store;
+  private final Topics topics;
 
-  /** Grants the change, if there is one, and gives the floors by their partitions' names. */
-  Map<String, Mark> admit() throws Objection, ExecutionException, InterruptedException {
-    String digest = config.digest();
-    String last = notes.settings().read(digest);
-    if (loss != null && loss.takesAll()) {
-      lostChanges().forget();
-    }
-    try {
-      grant(last, digest);
-    } catch (Objection refused) {
-      // Another task may have been granted it meanwhile, and have moved the marks.
-      if (last.equals(digest) || !notes.settings().read(digest).equals(digest)) {
-        throw refused;
+  /** Null in the history in which the sink began. */
+  private final @Nullable Loss loss;
+
+  SettingsChange(
+      SinkConfig config, SinkNotes notes, ShardLists shards, Topics topics, @Nullable Loss loss) {
+    this.config = config;
+    this.notes = notes;
+    this.shards = shards;
+    this.topics = topics;
+    this.loss = loss;
+    store = new ChangeStore(config, notes, shards);
+  }
+
+  Tenure admit() throws Objection, ExecutionException, InterruptedException {
+    while (true) {
+      Changes granted = store.granted();
+      try {
+        return admit(granted);
+      } catch (Objection refused) {
+        // Another task may have been granted the change meanwhile, and have moved the marks.
+        if (store.granted().equals(granted)) {
+          throw refused;
+        }
       }
     }
-    if (!last.equals(digest)) {
-      notes.settings().write(digest);
+  }
+
+  private Tenure admit(Changes granted) throws Objection, ExecutionException, InterruptedException {
+    String digest = config.digest();
+    Changes stored = mayHaveLostChanges() ? store.longest(granted) : granted;
+    Changes known = loss != null && loss.takesAll() ? withoutLost(loss, stored) : stored;
+    String last =
+        stored.size() == 0 ? notes.settings().read(digest) : stored.settingsAfter(known.size());
+    boolean moves =
+        anyMoves(stored, known.size())
+            || !notes.destination().read(config.destination()).equals(config.destination());
+    // A note that holds no digest was made after a loss, for a sink that had none.
+    boolean differs = !last.equals(digest) && SinkConfig.isDigest(last);
+    Changes offer = differs ? known.plus(changeFrom(last, moves)) : known;
+
+    Changes leave = config.changeLeave;
+    if (differs && leave.equals(offer)) {
+      Map<String, Long> unfinished = tryToGrant(leave, known.size());
+      if (!unfinished.isEmpty()) {
+        throw refusalAt(unfinished);
+      }
+      known = leave;
+    } else if (wasLost(leave, known, last) && tryToGrant(leave, known.size()).isEmpty()) {
+      known = leave;
     }
+
+    int done = changesDone(known);
+    String due = known.size() == 0 ? last : known.settingsAfter(done);
+    if (!due.equals(digest) && SinkConfig.isDigest(due)) {
+      throw objectionTo(known, done, moves, due);
+    }
+    if (stored.size() > 0 || store.isFenced()) {
+      store.fence(known);
+    }
+    notes.settings().keep(digest);
     notes.destination().keep(config.destination());
     notes.appliedList().keep(config.appliedList());
-    if (loss != null) {
-      requireEnd(loss);
+    if (!known.equals(granted)) {
+      store.grant(known);
     }
-    return floors();
+    return new Tenure(known, done);
   }
 
-  private void grant(String last, String digest)
-      throws Objection, ExecutionException, InterruptedException {
-    // A note that holds no digest was made after a loss, for a sink that had none.
-    boolean changed = !last.equals(digest) && SinkConfig.isDigest(last);
-    ChangeLeave leave = config.changeLeave;
-    boolean mayHaveLostChange =
-        loss != null && leave.to().equals(digest) && !leave.offsets().isEmpty();
-    if (!changed && !mayHaveLostChange) {
-      return;
-    }
-    Map<String, Mark> settled = shards.highest(SettledMarks.listOf(config));
-    ChangeLeave change = ChangeLeave.at(last, digest, settled);
-    if (loss != null) {
-      requireLostRecords(loss, changed, change, settled);
-    }
-    if (changed) {
-      // Settings between two lost changes hold the leave for the second. The first was given
-      // before.
-      if (loss == null || !leave.ends(digest) || !lostChanges().isNext(change)) {
-        requireLeave(change);
-      }
-      // An object knows a record again under any handler, and a deploy may have removed the old
-      // one.
-      if (!notes.destination().read("unknown").equals(config.destination())) {
-        raiseFloors(settled);
-      }
-    }
+  /** Until the sink has been rewound, another shard may know more than the directory. */
+  private boolean mayHaveLostChanges() throws ExecutionException, InterruptedException {
+    return loss != null
+        && new UpgradeWatch(notes.transport()).format() >= Format.V7
+        && !loss.isRewound();
   }
 
-  /** What the cluster has lost from before a change must return under the settings of that time. */
-  private void requireLostRecords(
-      Loss found, boolean changed, ChangeLeave change, Map<String, Mark> settled)
-      throws Objection, ExecutionException, InterruptedException {
-    Map<String, Mark> reached = new HashMap<>(floors());
-    settled.forEach((partition, mark) -> reached.merge(partition, mark, Mark::max));
-    ChangeLeave leave = config.changeLeave;
-    boolean enters = leave.to().equals(config.digest());
-    boolean behind = enters && leave.isAheadOf(reached);
-    boolean answered = found.isAnswered(settled.keySet());
-    LostChanges lost = lostChanges();
-    if (behind && !answered) {
-      lost.noteLast(leave);
-    } else if (enters && !behind && lost.isLast(leave)) {
-      lost.forget();
-    }
-    boolean inTurn = (enters && leave.from().equals(change.from())) || lost.isNext(change);
-    boolean early = behind || (lost.remain() && !inTurn);
-    if (answered ? changed && early : changed || behind) {
-      throw new Objection(
-          ("%s Some may be from before the sink's settings changed, and belong to the earlier ones."
-                  + " Put those back, but keep the %s that you gave for leaving them, and follow"
-                  + " the status. The sink then stops where you changed it. If these settings are"
-                  + " to have all the records instead, %s")
-              .formatted(found.news(), SinkConfig.ALLOW_CHANGE, found.offerToTakeAll()));
-    }
+  /** How far the sink has got. After a loss, only what every shard has counts. */
+  private Map<String, Mark> settled() throws ExecutionException, InterruptedException {
+    String list = SettledMarks.listOf(config);
+    return loss == null ? shards.highest(list) : shards.common(list);
   }
 
-  /** While a lost change is still to be made again, no settings run without knowing their end. */
-  private void requireEnd(Loss found) throws Objection, ExecutionException, InterruptedException {
-    if (config.changeLeave.ends(config.digest())) {
-      lostChanges().noteNext(config.changeLeave);
-    } else if (lostChanges().remain()) {
-      throw new Objection(
-          ("%s These settings were changed in that time, and the sink can't tell where. Give it the"
-                  + " %s that you gave for leaving them. If they are to have all the remaining"
-                  + " records instead, %s")
-              .formatted(found.news(), SinkConfig.ALLOW_CHANGE, found.offerToTakeAll()));
-    }
-  }
-
-  private LostChanges lostChanges() {
-    return new LostChanges(notes, shards.history());
-  }
-
-  private void requireLeave(ChangeLeave leave) throws Objection {
-    if (!leave.equals(config.changeLeave)) {
-      throw new Objection(
-          ("The sink's object, saga, handlers, converters or transforms have changed, so a record"
-                  + " that is read again could be applied again. If the change is meant, set %s to %s")
-              .formatted(SinkConfig.ALLOW_CHANGE, leave.text()));
-    }
-  }
-
-  private void raiseFloors(Map<String, Mark> settled)
-      throws Objection, ExecutionException, InterruptedException {
+  private Change changeFrom(String last, boolean moves)
+      throws ExecutionException, InterruptedException {
+    Map<String, Mark> settled = settled();
     Map<String, Mark> applied = applied(settled);
-    Map<String, Long> unfinished = new TreeMap<>();
-    applied.forEach(
-        (partition, mark) -> {
-          long end = endInPresentTopic(partition, mark, offsetIn(settled, partition));
-          if (end > offsetIn(settled, partition)) {
-            unfinished.put(partition, end);
-          }
-        });
-    if (!unfinished.isEmpty()) {
-      throw new Objection(
-          ("Under its earlier settings the sink applied some records and left earlier ones, so"
-                  + " these settings would apply those again. Put the earlier settings back, with no"
-                  + " %s, and run it until it has passed these offsets: %s. Then pause it, wait until"
-                  + " its offsets stand still, stop it, and make the change again")
-              .formatted(SinkConfig.ALLOW_CHANGE, unfinished));
-    }
-    Map<String, Mark> earlier = floors();
-    Map<String, Mark> floors = new HashMap<>(earlier);
+    Map<String, Mark> ends = new HashMap<>();
     settled.forEach(
         (partition, mark) -> {
-          Mark floor = earlier.getOrDefault(partition, mark);
-          // The sink has been rewound below its floor, or else its topic has been made again.
-          long offset =
-              floor.offset() > mark.offset()
-                  ? Math.max(mark.offset(), topics.endOf(Topics.partitionNamed(partition), floor))
-                  : mark.offset();
-          long time = mark.max(floor).max(applied.getOrDefault(partition, mark)).time();
-          floors.put(partition, new Mark(offset, time));
+          long time = mark.max(applied.getOrDefault(partition, mark)).time();
+          ends.put(partition, new Mark(mark.offset(), time));
         });
-    notes.change().write("changed");
-    shards.write(floorsList(), 0, floors).get();
+    return new Change(last, config.digest(), moves, ends);
   }
 
-  private static long offsetIn(Map<String, Mark> marks, String partition) {
-    Mark mark = marks.get(partition);
-    return mark == null ? 0 : mark.offset();
+  /** Whether the leave tells of changes that the cluster has lost, and not of an abandoned one. */
+  private boolean wasLost(Changes leave, Changes known, String last)
+      throws ExecutionException, InterruptedException {
+    if (loss == null || loss.takesAll() || !leave.follow(known)) {
+      return false;
+    }
+    Change next = leave.all().get(known.size());
+    return (next.from().equals(last) || !SinkConfig.isDigest(last))
+        && shards.highest(SettledMarks.listOf(config)).entrySet().stream()
+            .noneMatch(each -> isPast(each.getValue(), next.ends().get(each.getKey())));
+  }
+
+  private static boolean isPast(Mark mark, @Nullable Mark end) {
+    return end != null && mark.offset() > end.offset() && mark.time() > end.time();
+  }
+
+  /**
+   * Grants the changes from that number on, unless the old settings have applied records past the
+   * first of them. It then gives where those end.
+   */
+  private Map<String, Long> tryToGrant(Changes changes, int number)
+      throws ExecutionException, InterruptedException {
+    Change first = changes.all().get(number);
+    // An object knows a record again under any handler, and a deploy may have removed the old one.
+    Map<String, Long> unfinished = first.moves() ? appliedPast(first) : Map.of();
+    if (unfinished.isEmpty()) {
+      store.fence(changes);
+      // Only now is the answer final, since a task of the old settings may still have been sending.
+      unfinished = first.moves() ? appliedPast(first) : Map.of();
+    }
+    if (unfinished.isEmpty()) {
+      store.grant(changes);
+    }
+    return unfinished;
+  }
+
+  /** How many changes there are before the first whose old settings have records to apply again. */
+  private int changesDone(Changes changes) throws ExecutionException, InterruptedException {
+    if (loss == null || changes.size() == 0) {
+      return changes.size();
+    }
+    Map<String, Mark> settled = settled();
+    return (int) changes.all().stream().takeWhile(change -> isReached(change, settled)).count();
+  }
+
+  private boolean isReached(Change change, Map<String, Mark> settled) {
+    for (var each : change.ends().entrySet()) {
+      TopicPartition partition = Topics.partitionNamed(each.getKey());
+      Mark end = each.getValue();
+      Mark mark = settled.getOrDefault(each.getKey(), new Mark(0, 0));
+      if (config.reads(partition)
+          && (mark.offset() < end.offset() || mark.time() < end.time())
+          && topics.offsetOf(partition, mark) < topics.offsetOf(partition, end)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The operator gives the lost records to these settings, so the changes among them are void. */
+  private Changes withoutLost(Loss found, Changes changes)
+      throws Objection, ExecutionException, InterruptedException {
+    int done = changesDone(changes);
+    if (anyMoves(changes, done) && !appliedPast(changes.all().get(done)).isEmpty()) {
+      throw new Objection(
+          ("%s One set of settings can't have them all, since Skald still has records from after"
+                  + " a change, which would be applied twice. Remove %s, and follow the status")
+              .formatted(found.news(), SinkConfig.ALLOW_LOSS));
+    }
+    return changes.first(done);
+  }
+
+  private static boolean anyMoves(Changes changes, int from) {
+    List<Change> later = changes.all().subList(from, changes.size());
+    return later.stream().anyMatch(Change::moves);
+  }
+
+  private Objection objectionTo(Changes known, int done, boolean moves, String due)
+      throws ExecutionException, InterruptedException {
+    if (loss != null && (done < known.size() || !loss.isAnswered())) {
+      String which =
+          done < known.size()
+              ? "before change %d of %d".formatted(done + 1, known.size())
+              : "as Skald last knew it";
+      return new Objection(
+          ("%s The next ones belong to the settings that the sink had %s. Put those back, keep"
+                  + " the latest %s, and follow the status. The sink stops where you changed it."
+                  + " If these settings are to have all the records instead, %s")
+              .formatted(loss.news(), which, SinkConfig.ALLOW_CHANGE, loss.offerToTakeAll()));
+    }
+    return new Objection(
+        ("The sink's object, saga, handlers, converters or transforms have changed, so a record"
+                + " that is read again could be applied again. If the change is meant, set %s to %s")
+            .formatted(SinkConfig.ALLOW_CHANGE, known.plus(changeFrom(due, moves)).text()));
+  }
+
+  private static Objection refusalAt(Map<String, Long> unfinished) {
+    return new Objection(
+        ("Under its earlier settings the sink applied some records and left earlier ones, so"
+                + " these settings would apply those again. Put the earlier settings back, with no"
+                + " %s, and run it until it has passed these offsets: %s. Then pause it, wait until"
+                + " its offsets stand still, stop it, and make the change again")
+            .formatted(SinkConfig.ALLOW_CHANGE, unfinished));
+  }
+
+  /** The partitions in which records past the change have been applied, and where those end. */
+  private Map<String, Long> appliedPast(Change change)
+      throws ExecutionException, InterruptedException {
+    Map<String, Long> past = new TreeMap<>();
+    applied(change.ends())
+        .forEach(
+            (partition, mark) -> {
+              long settled = change.endIn(partition).offset();
+              long end = endInPresentTopic(partition, mark, settled);
+              if (end > settled) {
+                past.put(partition, end);
+              }
+            });
+    return past;
   }
 
   /**
@@ -206,13 +274,5 @@ record SettingsChange(
     }
     shards.highest(calls).forEach((partition, mark) -> applied.merge(partition, mark, Mark::max));
     return applied;
-  }
-
-  private Map<String, Mark> floors() throws ExecutionException, InterruptedException {
-    return notes.change().read(NEVER).equals(NEVER) ? Map.of() : shards.onFirstShard(floorsList());
-  }
-
-  private String floorsList() {
-    return "floors-" + config.nameHash();
   }
 }

@@ -28,8 +28,8 @@ record ShardLists(Transport transport, String history) {
     return answer.required("end").asInt();
   }
 
-  Map<String, Mark> onFirstShard(String list) throws ExecutionException, InterruptedException {
-    return marksIn(transport.send(call("GET", list, 0)).get());
+  JsonNode read(String list, int hash) throws ExecutionException, InterruptedException {
+    return transport.send(call("GET", list, hash)).get();
   }
 
   /** Each partition's furthest mark on any shard. */
@@ -56,7 +56,7 @@ record ShardLists(Transport transport, String history) {
       throws ExecutionException, InterruptedException {
     List<Map<String, Mark>> shards = new ArrayList<>();
     for (int hash = 0; hash < Address.HASHES; ) {
-      JsonNode answer = transport.send(call("GET", list, hash)).get();
+      JsonNode answer = read(list, hash);
       shards.add(marksIn(answer));
       hash = endOf(answer);
     }

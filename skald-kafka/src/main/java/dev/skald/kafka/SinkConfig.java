@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
@@ -85,7 +86,7 @@ final class SinkConfig extends ClusterConfig {
               ConfigDef.Type.STRING,
               "",
               Importance.LOW,
-              "Allows one change of what records become. The task that fails at it gives the value.")
+              "Lists the changes of what records become. The task that fails at one gives the value.")
           .define(
               ALLOW_LOSS,
               ConfigDef.Type.STRING,
@@ -103,7 +104,7 @@ final class SinkConfig extends ClusterConfig {
   final String name;
   final String task;
   final Instant replayUntil;
-  final ChangeLeave changeLeave;
+  final Changes changeLeave;
   final boolean toleratesErrors;
 
   /** Empty if it has none. */
@@ -113,7 +114,7 @@ final class SinkConfig extends ClusterConfig {
     super(DEFINITION, settings);
     name = settings.getOrDefault("name", "unnamed");
     task = settings.getOrDefault(TASK, "unknown");
-    changeLeave = ChangeLeave.parse(getString(ALLOW_CHANGE));
+    changeLeave = Changes.parse(getString(ALLOW_CHANGE));
     toleratesErrors = toleratesErrors(settings);
     deadLetterTopic = Objects.toString(settings.get(DEAD_LETTERS), "").strip();
     if (getString(OBJECT).isEmpty() != startsSagas()
@@ -219,6 +220,15 @@ final class SinkConfig extends ClusterConfig {
 
   static boolean isDigest(String text) {
     return text.matches("\\p{XDigit}{" + DIGEST_DIGITS + "}");
+  }
+
+  /** A sink keeps the marks of topics that it no longer reads. */
+  boolean reads(TopicPartition partition) {
+    String listed = Objects.toString(originals().get("topics"), "").strip();
+    String pattern = Objects.toString(originals().get("topics.regex"), "").strip();
+    return pattern.isEmpty()
+        ? List.of(listed.split("\\s*,\\s*", -1)).contains(partition.topic())
+        : partition.topic().matches(pattern);
   }
 
   boolean startsSagas() {

@@ -57,19 +57,14 @@ record SinkNotes(Transport transport, String sink) {
     return about("applied list");
   }
 
-  /** Whether its settings have ever changed, so that it may have floors. */
-  Note change() {
+  /** Whether a change of its settings has ever been tried, so that shards may have fences. */
+  Note fenced() {
     return about("change");
   }
 
-  /** The last change that a history has lost, until it has been made again. */
-  Note lostChange() {
-    return about("lost change");
-  }
-
-  /** The change that a replay is running up to. */
-  Note nextChange() {
-    return about("next change");
+  /** The stamp of the changes that have been granted. */
+  Note changes() {
+    return about("changes");
   }
 
   /** A later history in which the partition may go on. */

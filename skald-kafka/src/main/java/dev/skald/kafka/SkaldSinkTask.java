@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -23,6 +24,7 @@ public final class SkaldSinkTask extends SinkTask {
   private static final long POLL_MILLIS = 200;
 
   private @Nullable Pipeline pipeline;
+  private @Nullable BoundedPolls polls;
 
   @Override
   public String version() {
@@ -58,12 +60,24 @@ public final class SkaldSinkTask extends SinkTask {
     Pipeline running = requireNonNull(pipeline);
     context.timeout(POLL_MILLIS);
     records.forEach(running::add);
+    if (polls != null) {
+      polls.takeCut().forEach(running::exhaust);
+    }
     Set<TopicPartition> assigned = context.assignment();
     if (running.awaitRoom(PATIENCE)) {
-      context.resume(assigned.stream().filter(running::admits).toArray(TopicPartition[]::new));
+      resume(running, assigned.stream().filter(running::admits).toList());
     } else {
       context.pause(assigned.toArray(TopicPartition[]::new));
     }
+  }
+
+  /** No converter may see a record that is for other settings, or it could make a dead letter. */
+  private void resume(Pipeline running, List<TopicPartition> admitted) {
+    if (polls == null && running.hasCeilings()) {
+      polls = BoundedPolls.install(context, running::ceilingOf);
+    }
+    context.offset(running.takeFloors(admitted));
+    context.resume(admitted.toArray(TopicPartition[]::new));
   }
 
   @Override

@@ -37,6 +37,11 @@ interface Topics {
     return later > first(partition) ? later : 0;
   }
 
+  /** The mark's offset, or 0 if it was made for an earlier topic of that name. */
+  default long offsetOf(TopicPartition partition, Mark mark) {
+    return endOf(partition, mark) == 0 ? 0 : mark.offset();
+  }
+
   /** Closes any connections. The next question opens them again. */
   void disconnect();
 

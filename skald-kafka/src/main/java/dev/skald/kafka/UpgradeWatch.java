@@ -8,7 +8,16 @@ import tools.jackson.databind.JsonNode;
 /** Tells whether the cluster is changing its build, so that an invalid record may soon be valid. */
 record UpgradeWatch(Transport transport) {
   boolean underWay() throws ExecutionException, InterruptedException {
-    return underWay(transport.send(HttpCall.of("GET", "v1", "admin", "builds")).get());
+    return underWay(builds());
+  }
+
+  /** The format that every node reads. */
+  int format() throws ExecutionException, InterruptedException {
+    return builds().required("format").asInt();
+  }
+
+  private JsonNode builds() throws ExecutionException, InterruptedException {
+    return transport.send(HttpCall.of("GET", "v1", "admin", "builds")).get();
   }
 
   static boolean underWay(JsonNode builds) {

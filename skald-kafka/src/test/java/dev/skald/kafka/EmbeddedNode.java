@@ -59,6 +59,7 @@ abstract class EmbeddedNode {
   static Map<String, String> settings(String... more) {
     Map<String, String> settings = new HashMap<>();
     settings.put("name", "sink" + sinks);
+    settings.put("topics", "topic");
     settings.put("skald.urls", node.uri().toString());
     settings.put("skald.token", token);
     settings.put("skald.object", "tape");
@@ -89,19 +90,6 @@ abstract class EmbeddedNode {
                 .withBody(((String) record.value()).getBytes(UTF_8))
                 .withIdempotencyKey(key))
         .join();
-  }
-
-  /** The settings, with the operator's leave for whatever differs from the sink's last run. */
-  static Map<String, String> allowed(Map<String, String> settings) {
-    SinkConfig config = new SinkConfig(settings);
-    try {
-      String last = new SinkNotes(transport, config.name).settings().read(config.digest());
-      var settled = shards().highest(SettledMarks.listOf(config));
-      settings.put(SinkConfig.ALLOW_CHANGE, ChangeLeave.at(last, config.digest(), settled).text());
-    } catch (ExecutionException | InterruptedException e) {
-      throw new AssertionError(e);
-    }
-    return settings;
   }
 
   /** The settings, noted as the sink's last, so that no floor hides how a node takes a replay. */

@@ -41,6 +41,10 @@ final class FakeTopics implements Topics {
     records.add(stored(DEAD, record, headers));
   }
 
+  void expireDeadLetters() {
+    records.removeIf(record -> record.topic().equals(DEAD));
+  }
+
   private static ConsumerRecord<byte[], byte[]> stored(
       String topic, SinkRecord record, RecordHeaders headers) {
     return new ConsumerRecord<>(

@@ -3,9 +3,11 @@ package dev.skald.kafka;
 import static dev.skald.kafka.Programs.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skald.kafka.Changes.Change;
 import dev.skald.model.catalog.Address;
 import dev.skald.model.wire.SinkMarks.Mark;
 import dev.skald.node.Skald;
+import dev.skald.testsupport.OpenBug;
 import dev.skald.testsupport.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -261,11 +263,8 @@ class LossTest extends Pipelines {
   void lostRecordsFromBeforeAChangeReturnUnderTheSettingsOfTheirTime(String change)
       throws Exception {
     String sink = restoredWith(new Mark(1, now));
-    String old = new SinkConfig(noted(settings())).digest();
-    String changed = new SinkConfig(settings(change)).digest();
-    String leave =
-        "skald.allow.change="
-            + ChangeLeave.at(old, changed, Map.of("topic-0", new Mark(2, now))).text();
+    noted(settings());
+    String leave = leave(changed(Changes.NONE, 2, PLAIN, change));
     setOffset(sink, 1);
     for (String given : List.of(leave, "skald.allow.change=")) {
       try (Pipeline early = start(settings(change, given))) {
@@ -289,21 +288,24 @@ class LossTest extends Pipelines {
   @Test
   void aChangeAndItsReversalAreNotLostUnseen() throws Exception {
     String sink = restoredWith(new Mark(1, now));
-    String digest = new SinkConfig(noted(settings())).digest();
-    ChangeLeave back = ChangeLeave.at("0", digest, Map.of("topic-0", new Mark(2, now)));
-    setOffset(sink, 1);
+    noted(settings());
+    String leave = leave(changed(changed(Changes.NONE, 2, PLAIN, REKEYED), 3, REKEYED, PLAIN));
 
-    assertThat(failure(start(settings("skald.allow.change=" + back.text()))))
-        .contains("Put those back");
+    assertThat(statusAt(appends(sink, 9, 9, 9, 9).subList(3, 4), leave))
+        .contains("are safe: {topic-0=1}", "Put those back");
   }
 
-  private String leaveAt(long offset, String from, String to) {
-    ChangeLeave leave =
-        ChangeLeave.at(
-            new SinkConfig(settings(from)).digest(),
-            new SinkConfig(settings(to)).digest(),
-            Map.of("topic-0", new Mark(offset, now)));
-    return "skald.allow.change=" + leave.text();
+  /** Those changes, and then one at that offset. */
+  private Changes changed(Changes earlier, long offset, String from, String to) {
+    SinkConfig old = new SinkConfig(settings(from));
+    SinkConfig next = new SinkConfig(settings(to));
+    boolean moves = !old.destination().equals(next.destination());
+    Map<String, Mark> ends = Map.of("topic-0", new Mark(offset, now));
+    return earlier.plus(new Change(old.digest(), next.digest(), moves, ends));
+  }
+
+  private static String leave(Changes changes) {
+    return "skald.allow.change=" + changes.text();
   }
 
   /** The status of a task that is given those records, and fails. */
@@ -337,19 +339,19 @@ class LossTest extends Pipelines {
       throws Exception {
     String sink = restoredWith(new Mark(1, now));
     noted(settings());
-    String first = leaveAt(2, PLAIN, REKEYED);
-    String second = leaveAt(3, REKEYED, PLAIN);
+    Changes one = changed(Changes.NONE, 2, PLAIN, REKEYED);
+    String first = leave(one);
+    String second = leave(changed(one, 3, REKEYED, PLAIN));
     List<SinkRecord> records = appends(sink, 9, 0, 1, 2);
     setOffset(sink, 1);
-    assertThat(statusAt(records.subList(1, 4), second)).contains("Put those back");
-    assertThat(statusAt(records.subList(1, 4), first)).contains("make that change again");
-    if (triesOtherLeaves) {
-      assertThat(statusAt(records.subList(2, 4), second)).contains("can't tell where");
-      assertThat(statusAt(records.subList(2, 4), REKEYED, first)).contains("can't tell where");
-    }
+    assertThat(statusAt(records.subList(1, 4), REKEYED, second)).contains("Put those back");
+    assertThat(statusAt(records.subList(1, 4), triesOtherLeaves ? first : second))
+        .contains("make that change again");
+    assertThat(statusAt(records.subList(2, 4), second)).contains("before change 2 of 2");
     assertThat(tape(sink)).isEqualTo(new Tape(1, 0));
 
-    assertThat(statusAt(records.subList(2, 4), REKEYED, second)).contains("make that change again");
+    assertThat(statusAt(records.subList(2, 4), REKEYED, triesOtherLeaves ? first : second))
+        .contains("make that change again");
     assertThat(tape(sink)).isEqualTo(new Tape(2, 0));
     Pipeline last = start(settings(second));
     last.add(records.get(3));
@@ -363,13 +365,134 @@ class LossTest extends Pipelines {
     noted(settings());
     List<SinkRecord> records = appends(sink, 0, 1, 2, 3);
     records.forEach(topics::add);
-    String status = statusAt(records, leaveAt(3, PLAIN, REKEYED));
-    assertThat(status).contains("may have been made again");
+    String old = new SinkConfig(settings()).digest();
+    Map<String, Mark> ends = Map.of("topic-0", new Mark(3, now - 1));
+    String next = new SinkConfig(settings(REKEYED)).digest();
+    String leave = leave(Changes.NONE.plus(new Change(old, next, true, ends)));
+    assertThat(statusAt(records, leave)).contains("Put those back");
     assertThat(tape(sink).length()).isZero();
 
-    String all = "skald.allow.loss=" + lastWord(status);
-    String change = "skald.allow.change=" + lastWord(statusAt(records, REKEYED, all));
-    assertThat(replay(records, settings(REKEYED, all, change))).isEmpty();
+    assertThat(replay(records, settings(REKEYED, leave))).isEmpty();
     assertThat(tape(sink)).isEqualTo(new Tape(4, 0));
+  }
+
+  /** Sets the marks of one shard, which stands for its having lost the records from there on. */
+  private void turnBack(int hash, long offset) throws Exception {
+    String list = SettledMarks.listOf(new SinkConfig(settings()));
+    beginInAnotherHistory(settings().get("name"));
+    shards().write(list, hash, Map.of("topic-0", new Mark(offset, now))).get();
+  }
+
+  /** Applies two records, makes the change, and applies a third to the key with "new" added. */
+  private List<SinkRecord> runThrough(String change) throws Exception {
+    String sink = settings().get("name");
+    List<SinkRecord> records = appends(sink, 0, 1);
+    replay(records);
+    records.add(record(2, now, sink + "new", Tape.append(0)));
+    replay(records, allowed(settings(change)));
+    keepMarks(sink, 3);
+    return records;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {REKEYED, "skald.handler=add"})
+  void whatOneShardLosesFromBeforeAChangeReturnsUnderTheOldSettings(String change)
+      throws Exception {
+    String sink = settings().get("name");
+    List<SinkRecord> records = runThrough(change);
+    turnBack(Address.HASHES - 1, 1);
+    setOffset(sink, 1);
+
+    assertThat(statusAt(records.subList(1, 3), change)).contains("before change 1 of 1");
+    assertThat(statusAt(records.subList(1, 3))).contains("make that change again");
+    assertThat(replay(records, settings(change))).isEmpty();
+    assertThat(tape(sink)).isEqualTo(new Tape(2, 0));
+    assertThat(tape(sink + "new")).isEqualTo(new Tape(1, 0));
+  }
+
+  @Test
+  void aChangeThatTheDirectoryHasLostIsFoundOnTheShards() throws Exception {
+    String sink = settings().get("name");
+    List<SinkRecord> records = runThrough(REKEYED);
+    turnBack(0, 1);
+    new SinkNotes(shards().transport(), sink).changes().write("none");
+    noted(settings());
+    setOffset(sink, 1);
+
+    String all = "skald.allow.loss=" + lastWord(statusAt(records.subList(1, 3), REKEYED));
+    assertThat(statusAt(records.subList(1, 3), all)).contains("applied twice");
+    List<SinkRecord> asOld = appends(sink, 0, 1, 2);
+    assertThat(statusAt(asOld.subList(1, 3))).contains("make that change again");
+    assertThat(replay(records, settings(REKEYED))).isEmpty();
+    assertThat(tape(sink)).isEqualTo(new Tape(2, 0));
+    assertThat(tape(sink + "new")).isEqualTo(new Tape(1, 0));
+  }
+
+  @Test
+  void theRecordsOfALostChangeCanAllGoToTheNewSettings() throws Exception {
+    String sink = restoredWith(new Mark(1, now));
+    noted(settings());
+    List<SinkRecord> records = appends(sink, 9, 0, 1, 2);
+    String lost = leave(changed(Changes.NONE, 3, PLAIN, REKEYED));
+    String all = "skald.allow.loss=" + lastWord(statusAt(records, REKEYED, lost));
+
+    assertThat(replay(records, allowed(settings(REKEYED, lost, all)))).isEmpty();
+    assertThat(tape(sink)).isEqualTo(new Tape(3, 0));
+  }
+
+  @Test
+  void aReplayEndsThoughTheLastRecordBeforeAChangeWasCompactedAway() throws Exception {
+    String sink = restoredWith(new Mark(0, now));
+    noted(settings());
+    Pipeline old = start(settings(leave(changed(Changes.NONE, 2, PLAIN, REKEYED))));
+    old.add(record(0, now, sink, Tape.append(0)));
+    eventually("admission", () -> old.admits(PARTITION));
+
+    old.exhaust(PARTITION);
+
+    assertThat(failure(old)).contains("make that change again");
+    assertThat(tape(sink).length()).isOne();
+  }
+
+  @Test
+  void aTopicThatWasMadeAgainWithOldDatesIsReplayedWhole() throws Exception {
+    String sink = restoredWith(new Mark(3, now));
+    appends(sink, 0, 1, 2, 3).forEach(topics::add); // They are new, but dated before the mark.
+
+    String status = assertStaysStopped(sink, 4);
+
+    OpenBug.expect(
+        "A topic that was made again passes for the old one",
+        () -> assertThat(status).contains("are safe: {topic-0=0}"),
+        () -> assertThat(status).contains("are safe: {topic-0=3}"));
+  }
+
+  @Test
+  void aDeadLetterThatHasLeftItsTopicStaysOne() throws Exception {
+    String sink = restoredWith(new Mark(0, now));
+    List<SinkRecord> records = appends(sink, 0);
+    records.forEach(topics::add);
+    topics.addDeadLetter(records.getFirst(), sink);
+    topics.expireDeadLetters();
+
+    replay(records, DEAD_LETTERS);
+
+    OpenBug.expect(
+        "A rewind applies a dead letter that has left its topic",
+        () -> assertThat(tape(sink).length()).isZero(),
+        () -> assertThat(tape(sink).length()).isOne());
+  }
+
+  @Test
+  void aLostChangeHoldsThoughItsLeaveWasRemoved() throws Exception {
+    String sink = restoredWith(new Mark(0, now));
+
+    // The second record came after a change. The old settings are back, and no task saw the leave.
+    replay(appends(sink, 0, 1));
+
+    OpenBug.expect(
+        "A lost change is known only from its leave",
+        () -> assertThat(tape(sink).length()).isOne(),
+        () -> assertThat(tape(sink).length()).isEqualTo(2));
   }
 }

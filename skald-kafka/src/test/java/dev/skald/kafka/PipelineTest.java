@@ -373,9 +373,38 @@ class PipelineTest extends Pipelines {
     // Connect may not have committed those offsets.
     List<SinkRecord> rekeyed = appends(key + "rekeyed", 7, 7, 0);
     replay(rekeyed, allowed(settings("transforms=rekey")));
-    replay(rekeyed, allowed(settings("transforms=rekey")));
+    replay(rekeyed, settings("transforms=rekey"));
 
     assertThat(tape(key + "rekeyed")).isEqualTo(new Tape(1, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskThatOutlastsAChangeAppliesNoMoreRecords(boolean sagas) throws Exception {
+    String key = "outlasted" + sagas;
+    String value = sagas ? "{\"tape\":\"" + key + "\",\"by\":1}" : Tape.append(0);
+    Pipeline frozen =
+        sagas ? pipeline("skald.object=", "skald.handler=", "skald.saga=splice") : pipeline();
+    safeOffset(frozen, 0, Duration.ZERO);
+    eventually("admission", () -> frozen.admits(PARTITION));
+    replay(appends(key + "rekeyed", 0), allowed(settings("transforms=rekey")));
+
+    frozen.add(record(0, now, key, value));
+
+    assertThat(failure(frozen)).contains("offset 0", "settings have changed");
+    assertThat(tape(key).length()).isZero();
+    assertThat(tape(key + "rekeyed").length()).isOne();
+  }
+
+  @Test
+  void aLeaveThatWasCutShortAllowsNothing() throws Exception {
+    replay(appends("short", 0));
+    String leave = allowed(settings("transforms=a")).get(SinkConfig.ALLOW_CHANGE);
+
+    assertThat(Changes.parse(leave).size()).isOne();
+    for (int length = 0; length < leave.length(); length++) {
+      assertThat(Changes.parse(leave.substring(0, length))).isEqualTo(Changes.NONE);
+    }
   }
 
   @Test

@@ -111,6 +111,16 @@ abstract class Pipelines extends EmbeddedNode {
     return records;
   }
 
+  /** The settings, with the leave that a task asks for when it is given them. */
+  Map<String, String> allowed(Map<String, String> settings) {
+    try (Pipeline asking = start(settings)) {
+      settings.put(SinkConfig.ALLOW_CHANGE, lastWord(failure(asking)));
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+    return settings;
+  }
+
   static String lastWord(String text) {
     return text.substring(text.lastIndexOf(' ') + 1);
   }

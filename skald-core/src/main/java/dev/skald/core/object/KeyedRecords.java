@@ -37,8 +37,9 @@ final class KeyedRecords {
     }
   }
 
-  /** Gives null if the call is new, and fails if only an operator can tell. */
+  /** Gives null if the call is new, and fails if it is fenced out or only an operator can tell. */
   @Nullable Earlier repeatedBy(Address object, RecordKey call) throws Failure {
+    SinkLists.checkFence(context, call);
     List<Earlier> all = callsOf(object, call.record());
     if (all.isEmpty()) {
       return null;

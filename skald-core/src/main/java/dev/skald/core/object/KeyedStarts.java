@@ -25,7 +25,13 @@ public final class KeyedStarts {
   public static void run(
       TurnContext context, Request.Start start, Consumer<Response> answer, Attempt attempt)
       throws Failure {
-    Response earlier = Invocations.answerUnder(context, start.address(), start.key());
+    RecordKey record = RecordKey.parseStart(start.key());
+    if (record != null) {
+      SinkLists.checkFence(context, record);
+    }
+    // A record's refusal holds for every sink, and under any settings.
+    String key = record == null ? start.key() : record.record();
+    Response earlier = Invocations.answerUnder(context, start.address(), key);
     if (earlier != null) {
       answer.accept(earlier);
       return;
@@ -40,12 +46,11 @@ public final class KeyedStarts {
       Response refusal = Response.problem(ResultCode.REFUSED, failure.reason());
       Invocations.remember(
           context,
-          Invocations.keyOf(start.address(), start.key()),
+          Invocations.keyOf(start.address(), key),
           RequestBody.fromClient(context, start.address(), "", start.body()).digest(),
           refusal);
       answer.accept(refusal);
     }
-    RecordKey record = RecordKey.parseStart(start.key());
     if (record != null) {
       SinkLists.pass(context, SinkMarks.ofStarts(start.address().type()), record);
     }

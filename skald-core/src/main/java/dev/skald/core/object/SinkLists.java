@@ -13,6 +13,7 @@ import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
 import dev.skald.model.wire.Output;
 import dev.skald.model.wire.RecordKey;
+import dev.skald.model.wire.SinkMarks;
 import dev.skald.model.wire.SinkMarks.Mark;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,19 @@ public final class SinkLists {
       Stored last = context.rows.get(key, Stored::read);
       Mark past = record.past();
       context.rows.put(key, new Stored(last == null ? past : past.max(last.mark)));
+    }
+  }
+
+  /** A task that was frozen or cut off may still hold records that later settings have taken. */
+  static void checkFence(BatchContext context, RecordKey record) throws Failure {
+    if (record.namesSink()) {
+      Key key = Key.of(prefix(SinkMarks.ofFence(record.sink())).string(SinkMarks.STAMP));
+      Stored fence = context.rows.get(key, Stored::read);
+      if (fence != null && fence.mark.offset() != record.stamp()) {
+        throw new Failure(
+            ResultCode.NOT_FOUND,
+            "the sink's settings have changed since this task started; restart it");
+      }
     }
   }
 

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The idempotency key of a Kafka sink's call: {@code kafka:TOPIC:PARTITION:OFFSET:TIME:HANDLER},
  * which from format 5 goes on with {@code :SINK:FORMER:call} or {@code :SINK:FORMER:refuse}. A sink
  * of several handlers adds {@code :LISTED}. A call's {@code after} may have {@code done} in place
- * of {@code call}. The connector writes these keys, and nodes read and store them, so their form
- * must never change. The core sees only the parts, which any sink could have.
+ * of {@code call}. From format 7, a sink whose settings have changed adds {@code @STAMP}. The
+ * connector writes these keys, and nodes read and store them, so their form must never change. The
+ * core sees only the parts, which any sink could have.
  *
  * @param record all that comes before the handler
  * @param sink the hash of the connector's name, or empty in the shorter form
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param refuse whether the sink can't read the record, and only wants a refusal stored
  * @param mustSucceed whether a call that follows this one waits even if this one was refused
  * @param listed the hash codes of the sink's handlers, in eight hex digits each
+ * @param stamp stands for the changes of settings that the sink's task knows, and is 0 for none
  */
 public record RecordKey(
     String text,
@@ -29,15 +31,21 @@ public record RecordKey(
     List<String> formerHandlers,
     boolean refuse,
     boolean mustSucceed,
-    String listed) {
+    String listed,
+    long stamp) {
   private static final String PREFIX = "kafka:";
   private static final int MOST_DIGITS = 18;
   private static final Pattern RECORD = Pattern.compile("kafka:[^:]+:\\d+:\\d+:(?:-?\\d+|null):");
+  private static final String STAMP = "(?:@([0-9a-f]{12}))?";
   private static final Pattern FORM =
       Pattern.compile(
           "("
               + RECORD
-              + ")([^:]+)(?::([0-9a-f]{16}):([^:]*):(call|refuse|done)(?::([0-9a-f]+))?)?");
+              + ")([^:]+)(?::([0-9a-f]{16}):([^:]*):(call|refuse|done)(?::([0-9a-f]+))?"
+              + STAMP
+              + ")?");
+  private static final Pattern START =
+      Pattern.compile("(" + RECORD + ")(?:([0-9a-f]{16})" + STAMP + ")?");
 
   /**
    * The shorter form. The time tells a record from one at the same offset of a topic that was
@@ -71,14 +79,23 @@ public record RecordKey(
         named && !parts.group(4).isEmpty() ? List.of(parts.group(4).split(",", -1)) : List.of(),
         "refuse".equals(parts.group(5)),
         "done".equals(parts.group(5)),
-        Objects.toString(parts.group(6), ""));
+        Objects.toString(parts.group(6), ""),
+        stampOf(parts.group(7)));
   }
 
-  /** The same for a start's key, which has the shorter form and no handler. */
+  /** The same for a start's key. That is the record, and from format 7 {@code SINK[@STAMP]}. */
   public static @Nullable RecordKey parseStart(String text) {
-    return RECORD.matcher(text).matches()
-        ? new RecordKey(text, text, "", "", List.of(), false, false, "")
-        : null;
+    Matcher parts = START.matcher(text);
+    if (!parts.matches()) {
+      return null;
+    }
+    String sink = Objects.toString(parts.group(2), "");
+    return new RecordKey(
+        text, parts.group(1), "", sink, List.of(), false, false, "", stampOf(parts.group(3)));
+  }
+
+  private static long stampOf(@Nullable String digits) {
+    return digits == null ? 0 : HexFormat.fromHexDigitsToLong(digits);
   }
 
   /** The record's partition as Kafka names it, such as {@code deposits-0}. */

@@ -8,6 +8,9 @@ import java.util.Map;
  * @param marks by the partition's name, such as {@code deposits-0}
  */
 public record SinkMarks(Map<String, Mark> marks) {
+  /** The only entry of a fence. Its offset is the stamp that the sink's keys must have. */
+  public static final String STAMP = "stamp";
+
   public SinkMarks {
     marks = Map.copyOf(marks);
   }
@@ -47,8 +50,13 @@ public record SinkMarks(Map<String, Mark> marks) {
     return "calls-" + sink;
   }
 
-  /** The same for starts, whose keys name no sink. */
+  /** The same for starts, whose keys need name no sink. */
   public static String ofStarts(String sagaType) {
     return "starts-" + sagaType;
+  }
+
+  /** The list by which a sink shuts out its tasks from before a change of its settings. */
+  public static String ofFence(String sink) {
+    return "fence-" + sink;
   }
 }
