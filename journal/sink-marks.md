@@ -56,5 +56,5 @@ An object knows a record again under any handler, so a change of handlers alone 
 
 - A floor tells a remade topic's records by their timestamps. It would pass over those that a producer dates before the change.
 - It would not pass over a last dead letter whose timestamp is later than the worker's clock was at its mark.
-- A worker that was frozen with a batch in hand can send it after the change is granted.
+- A worker that was frozen with a batch in hand could send it after the change was granted, until [shards had fences](sink-changes.md#the-fence).
 - A start's key names no sink, so starts are marked by their saga's type. Two sinks that start one type from one partition hold each other's changes back.

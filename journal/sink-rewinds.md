@@ -55,12 +55,10 @@ Several lost changes are replayed in turn, each with its own leave.
 That broke in three ways, so the rule is now that a sink stops wherever it can't prove which settings a record had: [between two changes](bugs/replay-passes-second-sink-change.md), and [in a topic that was made again](bugs/old-sink-settings-take-remade-topic.md).
 The way out of each stop is [a leave that gives up no record](bugs/sink-status-advice-skips-lost-records.md).
 
+That broke too, and [one list of all changes](sink-changes.md) replaced it.
+
 ## What remains
 
 - A new topic whose records are all dated before the old one's mark passes for the old one.
 - A dead letter that has left its topic is unknown to the replay.
-- If the last change's leave is replaced before any task has restarted, the sink never hears of that change.
-- A leave's offsets are believed of a new topic that has reached them, if the backup has no mark of the old one.
-- The old converter sees the records past the change too, and Connect writes a dead letter for any that it fails at.
 - A worker that dies between a commit and its mark leaves a gap in the run. That costs a needless leave.
-- If `assume-lost` loses records from before a change but keeps its floor, they can only be given up, with leave.

@@ -16,4 +16,6 @@
 
 **Test.** `checks/finds/frozen-worker-outlasts-sink-change`.
 
-**Open.**
+**Fix.** A change [sets a fence on every shard](../sink-changes.md#the-fence) before it last checks what has been applied. The shard turns away an older task's calls and starts, wherever they have waited, and that task fails. It costs one read of a row for each record.
+
+`PipelineTest.aTaskThatOutlastsAChangeAppliesNoMoreRecords` shows it for calls and sagas, and `SinkFenceTest` through a split, a power cut and a restore.

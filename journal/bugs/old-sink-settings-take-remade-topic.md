@@ -27,3 +27,5 @@ It costs two questions to the broker for each partition of a replay. A record fr
 **Rejected,** by reasoning. With a time in the leave, the leave that a replay arrives at would never equal the one that was given.
 
 **What remains.** If the backup has no mark beyond offset 0 of the partition, a new topic that has reached the leave's offset still passes for the old one. The last sibling's needless status is still given.
+
+**Later.** [One list of all changes](../sink-changes.md) replaced this fix.

@@ -17,4 +17,6 @@ The first shard still has the note of the new settings. A change of handlers lea
 
 **Test.** `checks/finds/partial-loss-gives-records-to-new-handler`.
 
-**Open.**
+**Fix.** [Every change ends its old settings' records](../sink-changes.md), even one of handlers alone. After a loss, a change counts as reached only by the marks that all shards have. A change and its reversal are both in the list.
+
+`LossTest.whatOneShardLosesFromBeforeAChangeReturnsUnderTheOldSettings` shows it.

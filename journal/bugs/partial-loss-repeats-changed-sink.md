@@ -18,4 +18,7 @@ Its status says to put the earlier settings back with no `skald.allow.change`, a
 
 **Test.** `checks/finds/partial-loss-repeats-changed-sink`.
 
-**Open.**
+**Fix.** [A change is granted once](../sink-changes.md), and every shard stores it. A replay only asks whose turn it is, so the new settings' records are never taken for a backlog. The leave to take all lost records is refused if a shard still has records from after the change.
+Records from before a change whose floor survived now return too. It costs a read of each shard when a task starts after a loss.
+
+`LossTest.aChangeThatTheDirectoryHasLostIsFoundOnTheShards` shows it, with the leave removed as well.

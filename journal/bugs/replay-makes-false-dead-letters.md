@@ -18,4 +18,6 @@ With `none`, in one run, the wallet stayed at "a". The old settings failed at "c
 
 **Test.** `checks/finds/replay-makes-false-dead-letters`, and the same with `TOLERANCE=none`.
 
-**Open.**
+**Fix.** In a replay up to a change, [each poll ends at the ceiling](../sink-changes.md#keeping-converters-from-other-settings-records) before Connect converts it. A partition that starts below its floor is moved to it, which mends the sibling. A sink that is not replaying keeps Connect's own consumer.
+
+`ConnectorsIT.inAReplayNoConverterSeesARecordFromAfterItsChange` shows it. The last record before a ceiling may have been compacted away, so a record past the ceiling also ends the replay.

@@ -25,3 +25,5 @@ It costs a few reads of notes when a task starts after a loss. `LossTest.setting
 **Rejected,** by reasoning. A list of leaves in the setting would still run on in silence for an operator who gave only the first.
 
 **What remains.** The sink never hears of the last change if the operator replaces its leave before any task has restarted.
+
+**Later.** [One list of all changes](../sink-changes.md) replaced this fix.

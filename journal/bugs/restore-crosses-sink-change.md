@@ -25,3 +25,5 @@ The leave names neither the history nor the offsets that it was given for.
 **Cost.** The leave grows by about 20 characters for each partition.
 
 **Tests.** `LossTest.lostRecordsFromBeforeAChangeReturnUnderTheSettingsOfTheirTime` and `aChangeAndItsReversalAreNotLostUnseen`. `checks/finds/sink-recovers-by-the-manual` follows the steps to their end.
+
+**Later.** [One list of all changes](../sink-changes.md) replaced this fix.

@@ -5,7 +5,6 @@ import dev.skald.model.wire.Format;
 import dev.skald.model.wire.SinkMarks;
 import dev.skald.model.wire.SinkMarks.Mark;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -56,17 +55,12 @@ final class SettingsChange {
     String digest = config.digest();
     Changes stored = mayHaveLostChanges() ? store.longest(granted) : granted;
     Changes known = loss != null && loss.takesAll() ? withoutLost(loss, stored) : stored;
-    String last =
-        stored.size() == 0 ? notes.settings().read(digest) : stored.settingsAfter(known.size());
-    boolean moves =
-        anyMoves(stored, known.size())
-            || !notes.destination().read(config.destination()).equals(config.destination());
+    String noted = notes.settings().read(digest);
+    String last = stored.size() == 0 ? noted : stored.settingsAfter(known.size());
     // A note that holds no digest was made after a loss, for a sink that had none.
     boolean differs = !last.equals(digest) && SinkConfig.isDigest(last);
-    Changes offer = differs ? known.plus(changeFrom(last, moves)) : known;
-
     Changes leave = config.changeLeave;
-    if (differs && leave.equals(offer)) {
+    if (differs && leave.equals(known.plus(changeFrom(last)))) {
       Map<String, Long> unfinished = tryToGrant(leave, known.size());
       if (!unfinished.isEmpty()) {
         throw refusalAt(unfinished);
@@ -79,13 +73,13 @@ final class SettingsChange {
     int done = changesDone(known);
     String due = known.size() == 0 ? last : known.settingsAfter(done);
     if (!due.equals(digest) && SinkConfig.isDigest(due)) {
-      throw objectionTo(known, done, moves, due);
+      throw objectionTo(known, done, due);
     }
     if (stored.size() > 0 || store.isFenced()) {
       store.fence(known);
     }
-    notes.settings().keep(digest);
     notes.destination().keep(config.destination());
+    notes.settings().keep(digest);
     notes.appliedList().keep(config.appliedList());
     if (!known.equals(granted)) {
       store.grant(known);
@@ -106,8 +100,7 @@ final class SettingsChange {
     return loss == null ? shards.highest(list) : shards.common(list);
   }
 
-  private Change changeFrom(String last, boolean moves)
-      throws ExecutionException, InterruptedException {
+  private Change changeFrom(String last) throws ExecutionException, InterruptedException {
     Map<String, Mark> settled = settled();
     Map<String, Mark> applied = applied(settled);
     Map<String, Mark> ends = new HashMap<>();
@@ -116,7 +109,10 @@ final class SettingsChange {
           long time = mark.max(applied.getOrDefault(partition, mark)).time();
           ends.put(partition, new Mark(mark.offset(), time));
         });
-    return new Change(last, config.digest(), moves, ends);
+    boolean onlyHandlers =
+        notes.settings().read(last).equals(last)
+            && notes.destination().read("unknown").equals(config.destination());
+    return new Change(last, config.digest(), !onlyHandlers, ends);
   }
 
   /** Whether the leave tells of changes that the cluster has lost, and not of an abandoned one. */
@@ -182,7 +178,8 @@ final class SettingsChange {
   private Changes withoutLost(Loss found, Changes changes)
       throws Objection, ExecutionException, InterruptedException {
     int done = changesDone(changes);
-    if (anyMoves(changes, done) && !appliedPast(changes.all().get(done)).isEmpty()) {
+    boolean moves = changes.all().stream().skip(done).anyMatch(Change::moves);
+    if (moves && !appliedPast(changes.all().get(done)).isEmpty()) {
       throw new Objection(
           ("%s One set of settings can't have them all, since Skald still has records from after"
                   + " a change, which would be applied twice. Remove %s, and follow the status")
@@ -191,12 +188,7 @@ final class SettingsChange {
     return changes.first(done);
   }
 
-  private static boolean anyMoves(Changes changes, int from) {
-    List<Change> later = changes.all().subList(from, changes.size());
-    return later.stream().anyMatch(Change::moves);
-  }
-
-  private Objection objectionTo(Changes known, int done, boolean moves, String due)
+  private Objection objectionTo(Changes known, int done, String due)
       throws ExecutionException, InterruptedException {
     if (loss != null && (done < known.size() || !loss.isAnswered())) {
       String which =
@@ -212,7 +204,7 @@ final class SettingsChange {
     return new Objection(
         ("The sink's object, saga, handlers, converters or transforms have changed, so a record"
                 + " that is read again could be applied again. If the change is meant, set %s to %s")
-            .formatted(SinkConfig.ALLOW_CHANGE, known.plus(changeFrom(due, moves)).text()));
+            .formatted(SinkConfig.ALLOW_CHANGE, known.plus(changeFrom(due)).text()));
   }
 
   private static Objection refusalAt(Map<String, Long> unfinished) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.client.HttpCall;
+import dev.skald.kafka.Changes.Change;
+import dev.skald.model.wire.SinkMarks.Mark;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -147,6 +149,30 @@ class ConnectorsIT extends Rig {
     eventually("a failure", () -> !worker.failures("lost").isEmpty());
     assertThat(worker.failures("lost")).contains("offset 1 of lost-0", "A dead letter");
     assertThat(nodes.tape("lost")).isEqualTo(new Tape(1, 0));
+  }
+
+  @Test
+  void inAReplayNoConverterSeesARecordFromAfterItsChange() throws Exception {
+    broker.create("recoded", "recoded-dead");
+    long began = System.currentTimeMillis();
+    for (String value : List.of(Tape.append(0), "for the next converter")) {
+      broker.send(new ProducerRecord<>("recoded", 0, began, "recoded", value));
+    }
+    nodes.send(
+        HttpCall.of("POST", "v1", "admin", "sinks", "recoded", "reset").query("history", "old"));
+    Map<String, String> config = appends("recoded", "errors.tolerance=none");
+    String next = new SinkConfig(config).digest();
+    config.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
+    config.put("value.converter.schemas.enable", "false");
+    Map<String, Mark> ends = Map.of("recoded-0", new Mark(1, began));
+    Change change = new Change(new SinkConfig(config).digest(), next, true, ends);
+    config.put(SinkConfig.ALLOW_CHANGE, Changes.NONE.plus(change).text());
+
+    worker.configure("recoded", config);
+
+    eventually("a failure", () -> !worker.failures("recoded").isEmpty());
+    assertThat(worker.failures("recoded")).contains("make that change again");
+    assertThat(nodes.tape("recoded")).isEqualTo(new Tape(1, 0));
   }
 
   @Test

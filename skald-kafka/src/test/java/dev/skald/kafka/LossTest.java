@@ -359,9 +359,10 @@ class LossTest extends Pipelines {
     assertThat(tape(sink)).isEqualTo(new Tape(3, 0));
   }
 
-  @Test
-  void oldSettingsTakeNoRecordOfATopicThatWasMadeAgain() throws Exception {
-    String sink = restoredWith(new Mark(3, now - 1));
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void oldSettingsTakeNoRecordOfATopicThatWasMadeAgain(int marked) throws Exception {
+    String sink = restoredWith(new Mark(marked, now - 1));
     noted(settings());
     List<SinkRecord> records = appends(sink, 0, 1, 2, 3);
     records.forEach(topics::add);
@@ -481,6 +482,32 @@ class LossTest extends Pipelines {
         "A rewind applies a dead letter that has left its topic",
         () -> assertThat(tape(sink).length()).isZero(),
         () -> assertThat(tape(sink).length()).isOne());
+  }
+
+  @Test
+  void whatAFailedSinkAppliedBeforeAChangeOfHandlerReturnsUnderThatHandler() throws Exception {
+    String before = "name=before the loss";
+    try (Pipeline failed = pipeline(before)) {
+      failed.add(record(0, now, "unsettled", "{"));
+      failed.add(record(1, now, "overtook", Tape.append(0)));
+      eventually(
+          "the later record",
+          () -> failed.awaitRoom(Duration.ZERO) && tape("overtook").length() == 1);
+    }
+    String changes = allowed(settings(before, "skald.handler=add")).get(SinkConfig.ALLOW_CHANGE);
+    restoredWith(new Mark(0, now));
+    noted(settings());
+
+    String status =
+        statusAt(
+            List.of(record(2, now, "later", Tape.append(0))),
+            "skald.handler=add",
+            "skald.allow.change=" + changes);
+
+    OpenBug.expect(
+        "The new handler gets lost records that the old one had applied past a failed one",
+        () -> assertThat(status).contains("Put those back"),
+        () -> assertThat(status).contains("are safe: {topic-0=0}"));
   }
 
   @Test
