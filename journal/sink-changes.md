@@ -30,7 +30,7 @@ The options were weighed by reasoning. Only the chosen ones were built.
 | **One list, in the leave and on every shard.** | Chosen. |
 
 It deleted `LostChanges`, the list of floors and its merging, the second grant, and the stop at a topic that may have been made again. With no second grant to match, the leave can have times, which tell one topic from its successor.
-The connector still grew by about 300 lines, for the fence, the copies and the bounded polls.
+The connector still grew by about 420 lines, for the fence, the copies and the bounded polls.
 
 ## The fence
 
