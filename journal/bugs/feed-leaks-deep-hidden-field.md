@@ -1,0 +1,17 @@
+# After two rollbacks, the feed gives a hidden field of a recursive record
+
+**Found by** an independent tester (a model), who tried the fix of [feed-misjudges-lacked-fields](feed-misjudges-lacked-fields.md).
+
+**Harm.** The feed gave the `WRITE_ONLY` email address on a reply to a comment, which no build had shown. It left out that of the comment itself.
+
+**Promise.** `docs/finding.md` says that a build that lacks a stored field gives it "less its `WRITE_ONLY` parts".
+
+**Trigger.** One deploy adds a field whose record holds others of its kind, and has an `Unknown`. The next adds a hidden field to that record. Both are rolled back in turn, with no `--force`.
+
+**Seen** in 2 runs of 2. It passes if the comment has no reply. 0.6.0 gives no comments at all, so it is a regression from that release. At 929b5a6eb the feed gave both addresses (one run each). The check is `checks/finds/feed-leaks-deep-hidden-field`.
+
+**Cause** (read). The middle build's record hides nothing, so `ShownFields` marks the field as shown again, though its `Unknown` carries the address. Paths enter a recursive type once. Below that, `StateReader.shownOf` finds no mark of a record, and copies the stored JSON whole.
+
+**Siblings** (read). Recursion through a map, an `Optional` or a sealed interface. A field that an accessor masked. A state that holds its own earlier value. The same limit of paths [leaves shown fields out](feed-drops-nested-fields.md).
+
+**Open.**
