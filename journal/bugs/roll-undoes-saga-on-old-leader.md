@@ -8,7 +8,7 @@
 
 **Trigger.** A build replaces the message of a step with no result, and removes the old one, which `skald upgrade` allows. A later step needs the new build too. A saga applies the first step under the new build, and an old node then leads it for longer than its deadline.
 
-**Seen** in 2 runs of 2. It passes if the build keeps the old message (one run, with two waiting checkouts). At 929b5a6eb all 13 completed (one run), so it is a regression. Release 0.6.0 undid its checkouts even before the kill (one run). The check is `checks/finds/roll-undoes-saga-on-old-leader`.
+**Seen** in 3 runs of 3. It passes if the build keeps the old message (one run, with two waiting checkouts). At 929b5a6eb all 13 completed (one run), so it is a regression. Release 0.6.0 undid its checkouts even before the kill (one run). The check is `checks/finds/roll-undoes-saga-on-old-leader`.
 
 **Cause** (read). `SagaMachine.deferred` now asks `Planner.mayAwaitDeploy`, whose `mayUndoLeavingStep` runs the leader's own plan to learn which handler an applied step had. The old plan names the old message, which is leaving, though the saga sent the new one. So the saga seems to hold up the deploy, and its deadline is no longer restarted. It is the reverse of what that fix left.
 
