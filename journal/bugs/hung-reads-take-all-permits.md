@@ -16,7 +16,10 @@ The fix's test offers 20 sales a second, whose reads need only 25 of the 60.
 
 **Fix.** For a second after one of an action's reads is cut short, its reads get only the permits that no other call wants. A new one is held back if there is no permit, or if steps wait. So each permit that comes free goes to the steps and undos first.
 
-**Cost.** A plan that needs the same read shares its place. In the first second, before any read is cut short, steps still wait. Another action that hangs, and is no read, still keeps its permits until its time-out.
+**Cost.** A plan that needs the same read shares its place. In the first second, before any read is cut short, steps still wait.
+
+**Still open.** A step that hangs takes all the permits too. In the simulation, 20 such steps a second got 151 sound sales undone and 2,210 refused in 30 s. `SoundLoadTest` expects the failure.
+Yielding would not be enough, since it holds each permit for 10 s. The lease would have to keep some for other actions, across shards and nodes, and we have not built that.
 
 **What failed.** We first held a read back only if there was no permit. New reads then took the permits ahead of held-back steps, and one shard still refused 155 sales in the simulation, against 1,040 before.
 

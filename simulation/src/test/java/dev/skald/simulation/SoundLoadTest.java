@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skald.simulation.Market.Card;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,20 @@ class SoundLoadTest {
     market.drain();
 
     assertThat(market.flood).allMatch(visit -> visit.accepted && !visit.missedDeadline);
+  }
+
+  @Test
+  void anActionThatHangsShouldLeaveAnotherItsPermits() {
+    Market market = new Market(seed, 1, 1, Duration.ofSeconds(5), 0, 60);
+    market.rate = 100;
+    market.run(5);
+    hangDebits(market);
+    market.run(10);
+
+    OpenBug.expect(
+        "an action that hangs takes all of a limit in flight",
+        () -> assertThat(market.missedDeadlines()).as("%s", market).isZero(),
+        () -> assertThat(market.missedDeadlines()).as("%s", market).isGreaterThan(10));
   }
 
   @Test
