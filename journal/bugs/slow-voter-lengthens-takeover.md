@@ -1,0 +1,20 @@
+# One slow disk makes a takeover last over 3 s
+
+**Found by** an independent tester, who was trying [the fix for stalled disks](stalled-disk-lengthens-takeover.md).
+
+**Harm.** A shard can't be read or written for over 3 s after its leader is lost. Nothing else is harmed.
+
+**Promise.** With two of three replicas that run and sync, another takes over within 2 s, unless hosts are short of CPU. The slow disk here never stalls.
+
+**Trigger.** Each sync of one survivor takes 0.25 s, under a light load of writes. The leader is frozen.
+
+**What we saw.** Reads failed for 3.3 and 3.4 s in two runs of two, against 0.8 s with a quick disk. They failed for 3.6 s at 929b5a6eb, and 3.4 s on 0.6.0.
+
+**Cause,** by reading only. A vote may wait for the sync in progress and then for its own, so for up to 0.5 s. The first election has 0.2 to 0.4 s, and a vote that comes later is not counted.
+The fix times an election from the sync of the candidate's own vote, which does not help a quick candidate with a slow voter. Its entry names the counting of late votes as not tried again.
+
+**Siblings.** With two disks at 0.45 s, a takeover kept writes waiting for 6.3 to 9.0 s, when a write otherwise took up to 1.8 s.
+
+**Test.** `checks/finds/slow-voter-lengthens-takeover`.
+
+**Open.**
