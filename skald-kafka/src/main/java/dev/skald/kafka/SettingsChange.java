@@ -53,8 +53,8 @@ final class SettingsChange {
 
   private Tenure admit(Changes granted) throws Objection, ExecutionException, InterruptedException {
     String digest = config.digest();
-    Changes stored = mayHaveLostChanges() ? store.longest(granted) : granted;
-    Changes known = loss != null && loss.takesAll() ? withoutLost(loss, stored) : stored;
+    Changes stored = withLost(granted);
+    Changes known = loss != null && loss.takesAll() ? withoutUnreached(loss, stored) : stored;
     String noted = notes.settings().read(digest);
     String last = stored.size() == 0 ? noted : stored.settingsAfter(known.size());
     // A note that holds no digest was made after a loss, for a sink that had none.
@@ -88,10 +88,12 @@ final class SettingsChange {
   }
 
   /** Until the sink has been rewound, another shard may know more than the directory. */
-  private boolean mayHaveLostChanges() throws ExecutionException, InterruptedException {
-    return loss != null
-        && new UpgradeWatch(notes.transport()).format() >= Format.V7
-        && !loss.isRewound();
+  private Changes withLost(Changes granted) throws ExecutionException, InterruptedException {
+    if (loss == null || new UpgradeWatch(notes.transport()).format() < Format.V7) {
+      return granted;
+    }
+    Changes longest = store.longest(granted);
+    return longest.equals(granted) || loss.isRewound() ? granted : longest;
   }
 
   /** How far the sink has got. After a loss, only what every shard has counts. */
@@ -175,7 +177,7 @@ final class SettingsChange {
   }
 
   /** The operator gives the lost records to these settings, so the changes among them are void. */
-  private Changes withoutLost(Loss found, Changes changes)
+  private Changes withoutUnreached(Loss found, Changes changes)
       throws Objection, ExecutionException, InterruptedException {
     int done = changesDone(changes);
     boolean moves = changes.all().stream().skip(done).anyMatch(Change::moves);
