@@ -648,11 +648,7 @@ public final class Nemesis {
     long error = random.nextBoolean() ? size : -size;
     wrongClocks.add(node);
     if (!alreadyWrong && random.nextInt(3) == 0) {
-      // Its last batch spans a leap, and it starts again on the wrong clock.
-      omen.run();
-      long leap = random.nextLong(1, 8);
-      repairs.after(leap, () -> node.setClockError(random.nextInt(4) > 0 ? DAY_MILLIS : error));
-      repairs.after(leap + random.nextLong(2, 25), () -> restart(node));
+      startAgainAfterLeap(node, random.nextInt(4) > 0 ? DAY_MILLIS : error);
     } else {
       node.setClockError(error);
     }
@@ -669,6 +665,23 @@ public final class Nemesis {
       repairs.after(outage + 4 * duration(), () -> setClock(node, round == ownRound));
     }
     return true;
+  }
+
+  /** Late answers hold its batches open across the leap, and it dies soon after sealing those. */
+  private void startAgainAfterLeap(Node node, long error) {
+    Network.Trap late =
+        network.trap(frame -> frame.to() == node.index() && frame.from() != frame.to());
+    for (int i = 0; i < 3; i++) {
+      omen.run();
+    }
+    repairs.after(15, () -> node.setClockError(error));
+    repairs.after(
+        30,
+        () -> {
+          late.open();
+          late.caught().forEach(network::deliver);
+        });
+    repairs.after(random.nextLong(31, 40), () -> restart(node));
   }
 
   private void restart(Node node) {
