@@ -50,3 +50,8 @@ answer, and steps the leader's clock. It failed whenever the crash came 2 to 20 
 batch follows the wide one, which is why real runs seldom met it. `GapKeeperTest` has the stored gaps. In the simulation,
 `CLOCK_STEP` now restarts a third of its nodes on their wrong clock, and `WAITS_END_ON_TIME` begins a wait on each shard once
 the clocks are right. No seed could have noticed before, since a run with a wrong clock is given 25 hours to end its work.
+
+**Wrong guesses.** We expected any restart on a wrong clock to show it in the seeds, but with the fix taken out 1,157 passed.
+A leap just after a burst of requests passed 200 more. The fault now delays the node's incoming frames too, as the test does.
+With `CLOCK_STEP` forced into every recipe, 1 seed of 303 then failed without the fix (822164), and it passes with it. So the
+seeds catch this only rarely, and the scripted test is the guard.
