@@ -20,4 +20,4 @@
 
 **Test.** `checks/finds/held-expiry-refuses-elsewhere`.
 
-**Open.**
+**Open.** We kept the fix that caused it, because [the old bug was worse](schedule-undoes-held-saga.md#why-it-stays).

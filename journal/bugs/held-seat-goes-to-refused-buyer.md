@@ -19,4 +19,4 @@
 
 **Test.** `checks/finds/held-seat-goes-to-refused-buyer`.
 
-**Open.**
+**Open.** We kept the fix that caused it, because [the old bug was worse](schedule-undoes-held-saga.md#why-it-stays).

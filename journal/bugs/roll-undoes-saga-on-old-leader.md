@@ -14,4 +14,4 @@
 
 **Siblings** (read). `callDeferred` and `planFailed` ask the same question. An ordinary move of a leader to an old node should do as well as a crash. A forced deploy waits for no saga, yet one that applied a step which it removes now runs out of time, and its undo then needs the removed handler.
 
-**Open.**
+**Fix.** That change is undone, and [its bug](rollback-waits-for-filled-field.md) is open again.

@@ -14,10 +14,8 @@
 
 **Sibling** (read). `SagaMachine.planFailed` restarts the deadlines during any deploy.
 
-**Fix.** No saga's clocks stop for a deploy that is waiting for that saga to end. A step, a call and a plan that need another build now all ask `Planner.holdsUpDeploy`, so the saga runs out of time and is undone.
+**Open. The fix, a7903000d, was undone,** since it [undid sagas in a forward roll](roll-undoes-saga-on-old-leader.md), which is worse than a rollback that waits. A sound one must store which handler each step had, and not ask the leader's plan.
 
-**Cost.** While a build is firmly announced, each try of a step that waits runs its saga's earlier functions again. Nothing was timed.
+**The fix that was tried.** No saga's clocks stop for a deploy that is waiting for that saga to end. A step, a call and a plan that need another build now all ask `Planner.holdsUpDeploy`, so the saga runs out of time and is undone.
 
-**Left.** Only its object knows the handler of an applied step with no result, so the saga asks its plan. If the older build leads the saga by then, that plan names the old handler, and the saga still waits. So does a parent whose child reports such a wait. Both are by reading.
-
-**Test.** `RolledOutFieldTest.soDoThoseOfASagaThatWouldNeedTheMissingStepsUndo`.
+**Test.** The check of this name, and `RolledOutFieldTest.soShouldThoseOfASagaThatWouldNeedTheMissingStepsUndo`, are expected to fail.

@@ -6,13 +6,20 @@
 
 **Fix.** From format 7, a one-off schedule names the step that set it. After a restore it waits while that step can still be undone, for as long as sagas' time is stopped and two minutes more. It is listed meanwhile, and later schedules pass it. Nothing is inferred from what its handler does.
 
-The backup can't show whether the lost cluster confirmed the hold, or let it expire and sold the seat again. So holding it would have the second buyer's repeat refused, which is the same bug for another saga. A step in doubt that such an object refuses is therefore handed back to its saga, and tried again until the schedule has fired or been cancelled. Both histories then end as they did.
+The backup can't show whether the lost cluster confirmed the hold, or let it expire and sold the seat again. So holding it would have the second buyer's repeat refused, which is the same bug for another saga. A step in doubt that such an object refuses is therefore handed back to its saga, and tried again until the schedule has fired or been cancelled.
 
 That needs the second saga to outlast the schedule. Sagas had between no time and five minutes after `end-recovery`, by when their deadline had last been put off. They now have the full five, and so has a saga whose step is handed back. I first forgot the repeats that come after `--same-course`, which timed out.
 
 **Cost.** About 14 bytes on such a schedule. An abandoned hold lasts until two minutes after the recovery. A saga's later step that reads the object sees it as if the schedule were late.
 
 **Left.** These still fire: a recurring schedule, one that an event or format 6 set, one whose saga has passed its point of no return, one that a turn sets again, and any after `assume-lost`, where other shards' sagas do time out. A refused command is not tried again.
+
+## Why it stays
+
+An independent tester then showed that both histories do not always end as they did. A held expiry can have [another object refuse a repeat](held-expiry-refuses-elsewhere.md), or [give a seat to the wrong one of two buyers](held-seat-goes-to-refused-buyer.md).
+
+One backup is the start of both histories: the hold was confirmed, or it expired and was sold again. Firing is wrong in the first, and holding can be wrong in the second, and nothing that survives says which happened. A repeat does not carry its first time, so the lost order can't be rebuilt.
+We chose by how much each needs, and did not measure it. Firing undoes every saga that was open at the backup and whose hold is shorter than the recovery. Holding needs a hold that was abandoned, and that expired and was sold again within the lost time, which the archive keeps to seconds.
 
 ## The first fix
 

@@ -16,6 +16,7 @@ import dev.skald.model.json.Json;
 import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -273,7 +274,7 @@ class RolledOutFieldTest {
   }
 
   @Test
-  void soDoThoseOfASagaThatWouldNeedTheMissingStepsUndo() {
+  void soShouldThoseOfASagaThatWouldNeedTheMissingStepsUndo() {
     App old = paying(new Till(), new Till.Pay(), new Till.Pay());
     App noted = paying(new NotedTill(), new NotedTill.Open(), new NotedTill.Pay(Optional.of("x")));
     for (int node = 0; node < 3; node++) {
@@ -290,7 +291,10 @@ class RolledOutFieldTest {
     cluster.ask(cluster.node(1), new Request.Cluster("announce", "", rollback));
     cluster.time().runFor(6 * DEADLINE.toMillis());
 
-    assertThat(needs()).doesNotContain("shelf.open");
+    OpenBug.expect(
+        "a rollback and a saga that applied a new step wait for each other",
+        () -> assertThat(needs()).doesNotContain("shelf.open"),
+        () -> assertThat(needs()).contains("undo of shelf.open"));
   }
 
   /** The code that stored work needs, as the check before a deploy reads it. */

@@ -208,20 +208,6 @@ final class Planner {
     }
   }
 
-  /** Whether a deploy is under way that does not itself wait for this saga to end. */
-  boolean mayAwaitDeploy(RunningSaga saga) {
-    Agreement agreement = context.agreement();
-    if (agreement.staying() == null) {
-      return agreement.isDeploying();
-    }
-    try {
-      return !context.user.runFirmly(
-          saga.address, stageOf(saga), () -> holdsUpDeploy(saga, agreement));
-    } catch (Failure unknown) {
-      return true;
-    }
-  }
-
   /** The deploy waits for such a saga to end, so it must not wait for the deploy. */
   private boolean holdsUpDeploy(RunningSaga saga, Agreement agreement) throws Refusal, Failure {
     for (int i = 0; i < saga.branches.size(); i++) {

@@ -515,8 +515,7 @@ public final class SagaEngine {
     if (saga != null
         && context
             .agreement()
-            .isDeploying(saga.branches.get(call.key().branch()).part(call.action()))
-        && planner.mayAwaitDeploy(saga)) {
+            .isDeploying(saga.branches.get(call.key().branch()).part(call.action()))) {
       machine.awaitUpgrade(saga, call.key().branch(), nextAttempt);
       machine.save(saga);
     }

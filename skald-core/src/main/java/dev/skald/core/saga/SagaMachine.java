@@ -185,8 +185,7 @@ final class SagaMachine {
       tryAgainLater(saga, index, Branch.State.TO_RESEND, "", reason);
       if (context.restores.holdsSchedulesOfSteps(saga.epoch, context.now())) {
         awaitUpgrade(saga, index, context.now() + Restores.GRACE_MILLIS); // So it outlasts that.
-      } else if (context.agreement().isDeploying(saga.branches.get(index).part(step.name()))
-          && planner.mayAwaitDeploy(saga)) {
+      } else if (context.agreement().isDeploying(saga.branches.get(index).part(step.name()))) {
         awaitUpgrade(saga, index, saga.branches.get(index).time);
       }
       proceed(saga);
@@ -624,7 +623,7 @@ final class SagaMachine {
       decideToUndo(saga, step, failure.reason());
     } else if (failure.needsAnotherBuild()) {
       stall(saga, failure.reason());
-      if (planner.mayAwaitDeploy(saga)) {
+      if (context.agreement().isDeploying()) {
         restartDeadlines(saga, saga.retryAt);
       }
     } else {
