@@ -14,4 +14,4 @@
 
 **Siblings** (one run). Items lose their field too if their list's accessor calls `List.copyOf`. That is new since 929b5a6eb, and the earlier fix chose it. Keys that were strings, numbers, months, durations and four other kinds of time kept their prices.
 
-**Open.**
+**Open.** The feed [now fails closed](feed-leaks-deep-hidden-field.md), and that rule gives nothing where no path reaches. We considered letting a path point back to the place where its type was first entered. But a stored value does not say which build wrote it, and another build may have had a different record at that depth, with the same field hidden. Pairing a map's values by position would risk [swapping their fields](feed-swaps-fields-of-set.md). Neither was built.

@@ -14,4 +14,10 @@
 
 **Siblings** (read). Recursion through a map, an `Optional` or a sealed interface. A field that an accessor masked. A state that holds its own earlier value. The same limit of paths [leaves shown fields out](feed-drops-nested-fields.md).
 
-**Open.**
+**Fix.** This was the third leak of one kind: the copy took the lack of a mark to mean that there was nothing to hide. Now each build records the form of the value at every path: a scalar, raw JSON, a list, a map, a record or a choice. A lacked field is given only if each stored part has the form that is recorded for it, and is otherwise left out whole. Where a build's paths stop, at a recursive type, it voids what earlier builds said of the depths below. Two fields whose names make one path are shown only if both are.
+
+**A wrong guess.** The `Unknown` seemed to be the cause. But an entry of the feed keeps the bytes that the newest build stored, so a middle build without one leaks too. No value with a record in it can safely be marked as shown whole.
+
+**Cost.** A lacked tree is now left out once it is more than one level deep, as in 0.6.0. A shard's history has one more path for each value. Nothing is added to a turn, and nothing was timed.
+
+**Tests.** `StateReaderTest.whateverBuildsHaveLedAFieldIsGivenAsItWasShownOrNotAtAll` draws trees and sequences of builds from 100 seeds. `aBuildThatMakesATypeRecursiveVoidsWhatWasKnownOfItsDepths` covers the stale paths.

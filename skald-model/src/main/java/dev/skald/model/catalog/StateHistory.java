@@ -7,6 +7,7 @@ import dev.skald.model.wire.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -49,15 +50,18 @@ public record StateHistory(
     if (!all.contains(shape)) {
       all.add(shape);
     }
-    Map<String, Integer> now = new TreeMap<>(shown);
-    fields.forEach(
-        (path, isShown) -> {
-          if (isShown) {
-            now.putIfAbsent(path, all.indexOf(shape));
-          } else {
-            now.remove(path);
-          }
-        });
+    NavigableMap<String, Integer> now = new TreeMap<>(shown);
+    new TreeMap<>(fields)
+        .forEach(
+            (path, isShown) -> {
+              if (isShown) {
+                now.putIfAbsent(path, all.indexOf(shape));
+              } else if (path.endsWith("/")) {
+                now.subMap(path, path + Character.MAX_VALUE).clear();
+              } else {
+                now.remove(path);
+              }
+            });
     return new StateHistory(all, now, first.all());
   }
 }

@@ -6,6 +6,7 @@ import dev.skald.model.deploy.Schema;
 import dev.skald.model.json.Json;
 import dev.skald.model.json.RecordField;
 import dev.skald.model.json.ShownFields;
+import dev.skald.model.json.ShownFields.Form;
 import dev.skald.model.value.FirstValues;
 import dev.skald.model.value.Member;
 import dev.skald.model.value.Stored;
@@ -21,6 +22,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one type's states on a shard that other builds have led. Any thread may use it. */
@@ -165,7 +169,7 @@ public final class StateReader {
           && (isLater || !record.keepsUnknown())
           && Member.named(name, members) == null
           && !DERIVED.get(record.type()).contains(name)) {
-        members.add(shownOf(member, inner));
+        shownOf(member.unmarked().value(), inner).map(member::with).ifPresent(members::add);
       }
     }
     return Member.object(members);
@@ -175,34 +179,48 @@ public final class StateReader {
     return lacked.keySet().stream().anyMatch(field -> field.startsWith(path + "/"));
   }
 
-  /** A stored value of a type that this build lacks, with only the shown fields of its records. */
-  private Member shownOf(Member stored, String path) {
-    Member plain = stored.unmarked();
-    if (!lacksWithin(path)) {
-      return plain;
-    } else if (plain.value().startsWith("[")) {
-      return plain.with(Member.array(shownOfItems(Member.ofArray(plain.value()), path)));
-    } else if (!plain.value().startsWith("{")) {
-      return plain;
+  /**
+   * A stored value of a type that this build lacks, with only the shown fields of its records. It
+   * is empty if any part is not known to have the form in which it is stored.
+   */
+  private Optional<String> shownOf(String json, String path) {
+    if (json.equals("null") || has(Form.RAW, path)) {
+      return Optional.of(json);
+    } else if (json.startsWith("[")) {
+      return has(Form.LIST, path)
+          ? shownOfAll(Member.ofArray(json), item -> path + ShownFields.ITEM).map(Member::array)
+          : Optional.empty();
+    } else if (!json.startsWith("{")) {
+      return has(Form.SCALAR, path) ? Optional.of(json) : Optional.empty();
     }
-    List<Member> members = Member.ofObject(plain.value());
-    if (lacksWithin(path + ShownFields.ITEM)) {
-      return plain.with(Member.object(shownOfItems(members, path)));
+    List<Member> members = Member.ofObject(json);
+    if (has(Form.MAP, path)) {
+      return shownOfAll(members, value -> path + ShownFields.ITEM).map(Member::object);
     }
-    String tag = Member.tagIn(members);
-    String record = tag.isEmpty() ? path : path + "/" + tag;
-    if (!lacked.containsKey(record + ShownFields.RECORD)) {
-      return plain;
+    String record = has(Form.CHOICE, path) ? path + "/" + Member.tagIn(members) : path;
+    if (!has(Form.RECORD, record)) {
+      return Optional.empty();
     }
-    return plain.with(
-        Member.object(
-            members.stream()
-                .filter(each -> each.isTag() || lacked.containsKey(record + "/" + each.name()))
-                .map(each -> shownOf(each, record + "/" + each.name()))
-                .toList()));
+    List<Member> shown =
+        members.stream().filter(each -> lacked.containsKey(record + "/" + each.name())).toList();
+    Stream<Member> tag = members.stream().filter(each -> each.isTag() && has(Form.CHOICE, path));
+    return shownOfAll(shown, field -> record + "/" + field.name())
+        .map(all -> Member.object(Stream.concat(tag, all.stream()).toList()));
   }
 
-  private List<Member> shownOfItems(List<Member> items, String path) {
-    return items.stream().map(item -> shownOf(item, path + ShownFields.ITEM)).toList();
+  private Optional<List<Member>> shownOfAll(List<Member> parts, Function<Member, String> pathOf) {
+    List<Member> all = new ArrayList<>();
+    for (Member part : parts) {
+      Optional<String> shown = shownOf(part.value(), pathOf.apply(part));
+      if (shown.isEmpty()) {
+        return Optional.empty();
+      }
+      all.add(part.with(shown.get()));
+    }
+    return Optional.of(all);
+  }
+
+  private boolean has(Form form, String path) {
+    return lacked.containsKey(form.at(path));
   }
 }

@@ -11,6 +11,7 @@ import dev.skald.model.value.StoredType.Field;
 import dev.skald.model.value.StoredType.Mapping;
 import dev.skald.model.value.StoredType.Maybe;
 import dev.skald.model.value.StoredType.Raw;
+import dev.skald.model.value.StoredType.Scalar;
 import dev.skald.model.value.StoredType.Sequence;
 import dev.skald.model.value.StoredType.Struct;
 import java.lang.annotation.Annotation;
@@ -32,8 +33,20 @@ public final class ShownFields {
   /** Stands in a path for any item of a list, or value of a map. */
   public static final String ITEM = "/*";
 
-  /** Ends a path at which there is a record, of which only the shown fields may be given. */
-  public static final String RECORD = "/";
+  /** What a build has at a path. A stored value is given only by the form that is known for it. */
+  public enum Form {
+    SCALAR,
+    RAW,
+    LIST,
+    MAP,
+    RECORD,
+    CHOICE;
+
+    /** The path that says so. */
+    public String at(String path) {
+      return path + "//" + name();
+    }
+  }
 
   private final Map<String, Boolean> paths = new TreeMap<>();
   private final Set<StoredType> entered = new HashSet<>();
@@ -42,7 +55,8 @@ public final class ShownFields {
 
   /**
    * Whether each is such a field, by its path, and whether each list's items are shown in their
-   * stored order. A recursive type is entered once.
+   * stored order, with each value's {@link Form}. A recursive type is entered once. A path that
+   * ends in a slash voids what other builds have said of the paths that begin with it.
    */
   public static Map<String, Boolean> of(StoredType type, String path) {
     ShownFields fields = new ShownFields();
@@ -52,31 +66,46 @@ public final class ShownFields {
 
   /** {@code bare} is whether all that holds this value leaves it as it is. */
   private void add(StoredType type, String path, boolean bare) {
-    if (!entered.add(type)) {
+    if ((type instanceof Struct || type instanceof Choice) && !entered.add(type)) {
+      mark(path + "/", false);
       return;
     }
+    mark(path + "//", false);
     switch (type) {
       case Struct record -> {
-        paths.put(path + RECORD, true);
+        mark(Form.RECORD.at(path), true);
         for (Field field : record.fields()) {
           boolean left = bare && leavesBare(record.type(), field, Annotations::isPlain);
-          paths.put(path + "/" + field.name(), left && showsAsStored(field.type()));
+          mark(path + "/" + field.name(), left && showsAsStored(field.type()));
           add(field.type(), path + "/" + field.name(), left);
         }
       }
       case Choice choice -> {
+        mark(Form.CHOICE.at(path), true);
         boolean left = bare && isBare(choice, Annotations::isPlain);
         choice.members().forEach((tag, each) -> add(each, path + "/" + tag, left));
       }
       case Maybe maybe -> add(maybe.content(), path, bare);
       case Sequence items -> {
-        paths.put(path + ITEM, bare);
+        mark(Form.LIST.at(path), true);
+        mark(path + ITEM, bare);
         add(items.item(), path + ITEM, bare);
       }
-      case Mapping map -> add(map.value(), path + ITEM, bare);
-      default -> {}
+      case Mapping map -> {
+        mark(Form.MAP.at(path), true);
+        add(map.value(), path + ITEM, bare);
+      }
+      case Scalar scalar -> mark(Form.SCALAR.at(path), true);
+      case Constants constants -> mark(Form.SCALAR.at(path), true);
+      case Raw raw -> mark(Form.RAW.at(path), true);
+      case Converted converted -> {}
     }
     entered.remove(type);
+  }
+
+  /** Two fields share a path if a name has a slash in it. */
+  private void mark(String path, boolean shown) {
+    paths.merge(path, shown, Boolean::logicalAnd);
   }
 
   /** Tells the annotations that are allowed on a part of a class. */
@@ -90,18 +119,11 @@ public final class ShownFields {
             && property.access() == JsonProperty.Access.WRITE_ONLY);
   }
 
-  /** Paths don't reach the depths of a recursive type, so that may hide nothing. */
   private static boolean showsAsStored(StoredType type) {
     List<StoredType> all = Stream.concat(Stream.of(type), type.descendants().stream()).toList();
-    if (!isTaggedAsStored(type) || !all.stream().allMatch(ShownFields::tagsPartsAsStored)) {
-      return false;
-    }
-    return all.stream().allMatch(part -> isBare(part, Annotations::isPlain))
-        || all.stream()
-            .allMatch(
-                part ->
-                    isBare(part, ShownFields::isPlainOrHides)
-                        && !part.descendants().contains(part));
+    return isTaggedAsStored(type)
+        && all.stream()
+            .allMatch(part -> tagsPartsAsStored(part) && isBare(part, ShownFields::isPlainOrHides));
   }
 
   private static boolean tagsPartsAsStored(StoredType type) {

@@ -22,13 +22,17 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Comparator;
 import java.util.Date;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a build that has been rolled back shows of the fields that it lacks. */
@@ -181,6 +185,83 @@ class StateReaderTest {
 
     assertThat(shownAfterRollback(state, new HasOpenCard(0, new OpenCard("", Unknown.NONE))))
         .isEqualTo(shownByItsOwnBuild(state));
+  }
+
+  /** Several builds' comments, which differ in what they have and hide. */
+  record Open(String text, List<Open> replies, Map<String, Open> named, Unknown rest) {}
+
+  record Closed(String text, List<Closed> replies, Map<String, Closed> named) {}
+
+  record Signed(
+      String text,
+      List<Signed> replies,
+      Map<String, Signed> named,
+      @JsonProperty(access = WRITE_ONLY) String email) {
+    static Signed drawn(Random random, int depth) {
+      int replies = depth == 0 ? 0 : random.nextInt(3);
+      return new Signed(
+          "hi",
+          Stream.generate(() -> drawn(random, depth - 1)).limit(replies).toList(),
+          depth == 0 || random.nextBoolean() ? Map.of() : Map.of("a", drawn(random, depth - 1)),
+          "4242");
+    }
+  }
+
+  record Reply(String text, String email) {}
+
+  record Flat(String text, List<Reply> replies, Map<String, Reply> named) {}
+
+  record OpenPost(long cents, List<Open> comments) {}
+
+  record ClosedPost(long cents, List<Closed> comments) {}
+
+  record SignedPost(long cents, List<Signed> comments) {}
+
+  record FlatPost(long cents, List<Flat> comments) {}
+
+  record TextPost(long cents, List<String> comments) {}
+
+  @Test
+  void whateverBuildsHaveLedAFieldIsGivenAsItWasShownOrNotAtAll() {
+    List<Record> builds =
+        List.of(
+            new Bare(0),
+            new OpenPost(0, List.of()),
+            new ClosedPost(0, List.of()),
+            new TextPost(0, List.of()),
+            new SignedPost(0, List.of()));
+    Set<Boolean> given = new HashSet<>();
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      SignedPost state = new SignedPost(1, List.of(Signed.drawn(random, random.nextInt(4))));
+      Record[] between =
+          random
+              .ints(random.nextInt(4), 0, builds.size())
+              .mapToObj(builds::get)
+              .toArray(Record[]::new);
+
+      String shown = shownAfterRollback(state, between);
+
+      assertThat(shown).as("seed %d", seed).isIn(shownByItsOwnBuild(state), "{\"cents\":1}");
+      given.add(shown.contains("comments"));
+    }
+    assertThat(given).containsOnly(true, false);
+  }
+
+  record OpenReply(String text, Unknown rest) {}
+
+  record OpenFlat(String text, List<OpenReply> replies, Unknown rest) {}
+
+  record OpenFlatPost(long cents, List<OpenFlat> comments) {}
+
+  @Test
+  void aBuildThatMakesATypeRecursiveVoidsWhatWasKnownOfItsDepths() {
+    Signed reply = new Signed("hi", List.of(), Map.of(), "4242");
+    Record state = new SignedPost(1, List.of(new Signed("hi", List.of(reply), Map.of(), "4242")));
+    Record showing = new FlatPost(0, List.of());
+
+    assertThat(shownUnder(new OpenFlatPost(0, List.of()), state, showing, state))
+        .doesNotContain("4242");
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
