@@ -69,7 +69,7 @@ final class LeaderState implements Role {
 
   private long proposedSinceTick;
 
-  /** When it was last seen not to be behind followers that could do without it. */
+  /** When it was last seen not to be behind a whole quorum of its followers. */
   private long keptUpAt;
 
   LeaderState(ReplicaContext context, int term, RaftLog log) {
@@ -401,8 +401,11 @@ final class LeaderState implements Role {
    */
   private boolean holdsOthersUp() {
     long synced = log.gate.durableIndex();
-    if (count(this::couldVote) <= needed || count(each -> each.match() > synced) < needed) {
+    long ahead = count(each -> each.match() > synced);
+    if (ahead <= needed) {
       keptUpAt = context.now();
+    }
+    if (count(this::couldVote) <= needed || ahead < needed) {
       return false;
     }
     return log.gate.waitedMillis() >= Timing.SLOW_SYNC

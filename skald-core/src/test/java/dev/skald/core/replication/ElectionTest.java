@@ -158,6 +158,21 @@ class ElectionTest {
   }
 
   @Test
+  void aSlowSuccessorStaysIfAQuorumWithoutItIsAsSlow() {
+    for (int seed = 0; seed < 20; seed++) {
+      Group group = Group.started(seed);
+      group.machine(2).diskMicros = 450_000;
+      group.run(0).replica.transferTo(1);
+      group.await(100, () -> group.run(1).log.term() == 3);
+      group.machine(1).diskMicros = 450_000;
+
+      group.await(1500, () -> group.run(1).leads());
+      group.pass(3000);
+      assertThat(group.run(1).leadingTerm).isEqualTo(3);
+    }
+  }
+
+  @Test
   void itYieldsIfOnlyItsLinkToTheThirdIsCut() {
     Group group = Group.started(1);
     group.cut[0][2] = group.cut[2][0] = true;
