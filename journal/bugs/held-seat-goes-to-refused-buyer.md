@@ -8,7 +8,7 @@
 
 **Trigger.** Ann holds a seat at the backup, and the step has set an expiry. The hold expires, and Bob buys the seat. Then either Cy asks for it and is refused, or Ann pays too late and is refused. The cluster is restored, and all of that is repeated.
 
-**Seen.** With Cy, 5 of Bob's 12 bookings ended `compensated`, and Cy held those seats. With Ann's late payments (`LATE=1`), all 12 did, and Ann had the seats. That is one run of each. At 929b5a6eb all 12 completed in both cases, as they did with Cy and a backup from after the expiry.
+**Seen.** With Cy, 5 and 4 of Bob's 12 bookings ended `compensated`, and Cy held those seats. With Ann's late payments (`LATE=1`), all 12 did, and Ann had the seats. That is two runs of each. At 929b5a6eb all 12 completed in both cases, as they did with Cy and a backup from after the expiry.
 
 **Cause,** read.
 
