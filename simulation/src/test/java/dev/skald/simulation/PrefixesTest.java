@@ -111,7 +111,9 @@ public class PrefixesTest {
     Search changes = new Search.Changes("note");
     List<Request> feeds = new ArrayList<>();
     for (ShardSpec shard : cluster.topology().shards()) {
-      var now = new Request.Find(shard.id(), changes, FeedCursor.atNow(shard).encode(), 1);
+      var now =
+          new Request.Find(
+              shard.id(), changes, FeedCursor.at(shard.id(), shard.end(), 0).encode(), 1);
       String cursor = client.askOk(now).path("next").path(0).asString();
       feeds.add(new Request.Find(shard.id(), changes, cursor, 1000));
     }

@@ -1,6 +1,5 @@
 package dev.skald.core.request;
 
-import dev.skald.core.cluster.ShardSpec;
 import dev.skald.core.cluster.Topology;
 import dev.skald.model.wire.Field;
 import dev.skald.model.wire.Fields;
@@ -41,10 +40,6 @@ public record FeedCursor(
 
   /** The era of a cursor that no shard of format 7 has made. */
   public static final int NO_ERA = -1;
-
-  public static FeedCursor atNow(ShardSpec shard) {
-    return at(shard.id(), shard.end(), 0);
-  }
 
   /** At that time in epoch milliseconds, or with 0, at the present. */
   public static FeedCursor at(int from, int to, long since) {

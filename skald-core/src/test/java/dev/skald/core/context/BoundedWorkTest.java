@@ -222,7 +222,12 @@ class BoundedWorkTest {
         };
     JsonNode page =
         Json.tree(
-            feed.page("doc", retention, FeedCursor.atNow(context.shard).encode(), 1000, slowly)
+            feed.page(
+                    "doc",
+                    retention,
+                    FeedCursor.at(context.shard.id(), context.shard.end(), 0).encode(),
+                    1000,
+                    slowly)
                 .body());
     List<String> expected = IntStream.range(0, 200).mapToObj(i -> "d" + i).toList();
     for (String key : expected) {
