@@ -293,16 +293,22 @@ final class NodeViews implements Views {
     return object()
         .put("name", name(number))
         .put("node", number)
-        .put("http", number == self ? servedUrl() : url(number))
+        .put("http", servedUrl(number))
         .put("router", clusterMap.isRouter(number))
         .put("reachable", reachable);
   }
 
-  /** HTTPS may have been switched on with the node's address left as it was. */
-  private String servedUrl() {
-    String url = url(self);
-    boolean direct = URI.create(url).getPort() == node.uri.getPort();
-    return direct && node.config.http().tls() != null ? url.replaceFirst("^http:", "https:") : url;
+  /**
+   * HTTPS may have been switched on with the nodes' addresses left as they were. A node that can't
+   * speak for itself is taken to have been switched if this one was.
+   */
+  private String servedUrl(int number) {
+    URI own = URI.create(url(self));
+    boolean switched =
+        node.config.http().tls() != null
+            && own.getScheme().equals("http")
+            && own.getPort() == node.uri.getPort();
+    return switched ? url(number).replaceFirst("^http:", "https:") : url(number);
   }
 
   private String url(int number) {

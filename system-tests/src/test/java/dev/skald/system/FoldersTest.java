@@ -75,6 +75,10 @@ class FoldersTest {
           .contains("https://")
           .doesNotContain("http://");
       assertThat(Cli.succeed("add-node", "--dir", cluster.dir()).out()).contains("https://");
+
+      cluster.kill("n3");
+      assertThat(Cli.run("status", "--dir", cluster.dir()).out())
+          .containsPattern("n3 +https://\\S+ +unreachable");
     }
   }
 

@@ -105,10 +105,10 @@ final class ArchiveWatch {
       if (leader != self) {
         restorable.follow(answer.result().asLong());
       }
-    } else if (!refused) {
+    } else if (answer.failure() != null && !refused) { // 0.6.0 answers with neither.
       LOG.warn("What this node archives can't be restored yet: {}", answer.failure());
     }
-    refused = answer.result() == null;
+    refused = answer.failure() != null;
   }
 
   static Progress refusal() {
