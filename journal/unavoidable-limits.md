@@ -119,6 +119,31 @@ A leap just before the stop, which no commit has recorded, leaves the same disks
 
 **What would shrink it:** leaving outages out of a key's age, so that every outage keeps clients' data longer. Or the kernel's time since boot, which helps only if the machine stayed up.
 
+## An operator's word that the course is the same
+
+1. After the backup, a purchase is charged and completes. The cluster is lost.
+2. It is charged, times out and is refunded. The cluster is lost.
+
+The backup is the same, and under the old key the provider answers both with the charge. Only the first may complete. Skald [does wait](work-in-doubt.md), for every call in doubt,
+and that includes new purchases, since a lost one's repeat under another id looks new. `--same-course` is the operator's choice not to wait, and no stored byte can check it.
+
+**What would shrink it:** shipping each call's intent off the cluster before sending it. The archive lags, so its last seconds would still be in doubt.
+
+## An undo that is said to refund a webhook's payment
+
+1. The step that `refundedBy` names is undone. Its undo posts to `/refunds`, which returns the payment.
+2. The same request gets the same answer, but returns another payment, or only frees a seat.
+
+What a request does is known only to the service. This is the assumption that an undo reverses its step. Without the declaration Skald does wait, and lists the payment.
+
+## What an earlier release did, or did not record
+
+1. Release 0.4.0 takes a webhook's event, and keeps no id that today's ledger could match. The provider repeats it after the upgrade.
+2. The provider first sends that event after the upgrade.
+
+Only the second may be delivered. Skald answers 409, and `drainedWebhook` says which it is. The same goes for a result that 0.4.0 stored with no class, and for [a saga whose input it dropped](no-gap-is-passed-over.md).
+Nor can this release change what 0.3.0 does with a backup that it is given.
+
 ## Four that were taken for limits
 
 An independent tester checked each proof. Four show only that *this* design can't tell two histories apart, and name a design that could, or that never meets them. So they are not limits.

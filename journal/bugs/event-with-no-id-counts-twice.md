@@ -17,4 +17,6 @@ The path round the ledger is deleted. Sagas still take such a signal from a node
 
 **Cost.** A program that gives no ids must add them, and can do so on 0.6.0. A repeat of an event that was delivered with no id is still unknown to the ledger: the same saga lists it, and another would take it.
 
+`skald upgrade` can't warn of it, as an independent tester noticed. A route's function is opaque until it is given an event, and the short `Delivery.signal` is sound before an `orElse`. So it is a step in the changelog.
+
 **Test.** `WebhookRepeatsTest.anEventWithNoIdIsTurnedDownUntilABuildGivesItOne`.

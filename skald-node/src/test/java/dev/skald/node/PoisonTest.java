@@ -182,7 +182,9 @@ public class PoisonTest {
             App.named("poison")
                 .object("taster", new Taster(0))
                 .service(
-                    Service.of("lab", Lab.class, new Lab()).withKeyLifetime(Duration.ofHours(3))));
+                    Service.of("lab", Lab.class, new Lab())
+                        .withKeyLifetime(Duration.ofHours(3))
+                        .withAccount("shop")));
   }
 
   @TempDir Path dir;

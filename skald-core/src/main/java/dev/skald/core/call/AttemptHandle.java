@@ -321,7 +321,8 @@ final class AttemptHandle implements Attempt {
   private <T> CompletionStage<T> block(Callable<T> work, boolean underKey) {
     synchronized (this) {
       try {
-        repeats.admitBlocking(underKey, askedLookUp);
+        repeats.admitBlocking(
+            flight.blockingWork(), underKey, askedLookUp, flight.earlierInDoubt());
       } catch (Failure barred) {
         throw object(barred);
       }

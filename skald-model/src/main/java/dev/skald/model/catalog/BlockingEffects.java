@@ -15,8 +15,8 @@ import java.util.Set;
 
 /**
  * Says whether an action's code calls {@link Attempt#blocking}, by the methods that its class file
- * names. It follows the attempt into the classes that it is passed to, but not through an interface
- * to that interface's implementations.
+ * names. It follows the attempt into the classes that it is passed to and their supertypes, but not
+ * to their subtypes. This is only an early notice: what it misses is stopped at the repeat.
  */
 final class BlockingEffects {
   private static final String ATTEMPT = nameOf(Attempt.class);
@@ -24,17 +24,20 @@ final class BlockingEffects {
 
   private record MethodRef(String owner, String name, String descriptor) {}
 
+  private record ClassFile(List<String> supertypes, List<MethodRef> called) {}
+
   private BlockingEffects() {}
 
   static boolean areMadeBy(Class<?> action) {
-    Queue<String> open = new ArrayDeque<>();
-    addWithInterfaces(action, open);
+    Queue<String> open = new ArrayDeque<>(List.of(nameOf(action)));
     Set<String> seen = new HashSet<>();
     for (String type; (type = open.poll()) != null; ) {
-      if (type.startsWith(API) || !seen.add(type)) {
+      if (type.startsWith(API) || type.startsWith("java/") || !seen.add(type)) {
         continue;
       }
-      for (MethodRef method : calledBy(type, action)) {
+      ClassFile file = read(type, action);
+      open.addAll(file.supertypes);
+      for (MethodRef method : file.called) {
         if (method.owner.equals(ATTEMPT) && method.name.startsWith("blocking")) {
           return true;
         } else if (method.descriptor.contains("L" + ATTEMPT + ";")) {
@@ -45,29 +48,22 @@ final class BlockingEffects {
     return false;
   }
 
-  private static void addWithInterfaces(Class<?> type, Queue<String> names) {
-    names.add(nameOf(type));
-    for (Class<?> implemented : type.getInterfaces()) {
-      addWithInterfaces(implemented, names);
-    }
-  }
-
   private static String nameOf(Class<?> type) {
     return type.getName().replace('.', '/');
   }
 
-  private static List<MethodRef> calledBy(String type, Class<?> beside) {
+  private static ClassFile read(String type, Class<?> beside) {
     try (InputStream file = beside.getResourceAsStream("/" + type + ".class")) {
       return file == null
-          ? List.of()
-          : methodRefs(new DataInputStream(new BufferedInputStream(file)));
+          ? new ClassFile(List.of(), List.of())
+          : parse(new DataInputStream(new BufferedInputStream(file)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Reads the constant pool, as section 4.4 of the JVM's specification describes it. */
-  private static List<MethodRef> methodRefs(DataInputStream in) throws IOException {
+  /** Reads a class file's head, as sections 4.1 and 4.4 of the JVM's specification describe it. */
+  private static ClassFile parse(DataInputStream in) throws IOException {
     in.skipNBytes(8);
     int count = in.readUnsignedShort();
     String[] texts = new String[count];
@@ -93,11 +89,18 @@ final class BlockingEffects {
         }
       }
     }
-    return methods.stream()
-        .map(
-            i ->
-                new MethodRef(
-                    texts[first[first[i]]], texts[first[second[i]]], texts[second[second[i]]]))
-        .toList();
+    in.skipNBytes(4); // Its flags and its own name.
+    List<String> supertypes = new ArrayList<>(List.of(texts[first[in.readUnsignedShort()]]));
+    for (int left = in.readUnsignedShort(); left > 0; left--) {
+      supertypes.add(texts[first[in.readUnsignedShort()]]);
+    }
+    List<MethodRef> called =
+        methods.stream()
+            .map(
+                i ->
+                    new MethodRef(
+                        texts[first[first[i]]], texts[first[second[i]]], texts[second[second[i]]]))
+            .toList();
+    return new ClassFile(supertypes, called);
   }
 }
