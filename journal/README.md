@@ -88,6 +88,7 @@ Read these first. Every other entry follows, by subject.
 | [Assumptions about calls that stay](assumptions-about-calls.md) | Each has a design that would close it, and a reason why that was not built. |
 | [A sink's progress is stored on every shard](sink-marks.md) | What an operator meant can't be inferred from how offsets moved. |
 | [Rewinding a sink](sink-rewinds.md) | After a loss, a sink asks Kafka what a restored cluster can't know. |
+| [A sink's changes give each record to one set of settings](sink-changes.md) | Every shard must store the whole list of changes, since any one may be lost. |
 
 ## Replication and membership
 
@@ -118,6 +119,7 @@ Read these first. Every other entry follows, by subject.
 | [What a new node copies](what-a-new-node-copies.md) | Spares take the same shards as each other, and splits go round the loops. |
 | [Founding without one host](founding-without-one-host.md) | A formatted disk may trust the founding map. Two founders of three may not start alone. |
 | [What a shard's time guarantees](what-a-shards-time-guarantees.md) | The wrong answers lay in the gaps between special cases, so each guarantee got one rule. |
+| [Two kinds of late schedule that remain](late-schedules.md) | One looks like overload, and the other comes of a slow clock. |
 
 ## Overload
 
@@ -192,6 +194,7 @@ Read these first. Every other entry follows, by subject.
 | [A death at the peak](a-death-at-the-peak.md) | Moving shards can't even out nine leaders on six loops, and a death throws compiled code away. |
 | [Paying for events by the batch](events-by-the-batch.md) | It gained 7%. Halving the cost needs less work, and not another order. |
 | [The whole peak on twelve hosts](twelve-hosts.md) | The profile is flat, and the slowest host sets the tail. |
+| [The whole peak at full size, with the archive](full-size-with-the-archive.md) | The peak held through a restart, and the restore was quadratic in a place that we had only remarked on. |
 | [Measurements of 0.6.0](measurements-0.6.0.md) | Each bad day's figures, and the targets that it missed. |
 | [Surges](surges.md) | The first quarter of a second sets the p99, as it did in 0.5.0. A rush in the training did not shorten it. |
 | [A core for each loop](a-core-for-each-loop.md) | Near the highest rate, loops waited behind each other for a fifth as long as they ran. |
@@ -226,7 +229,8 @@ Read these first. Every other entry follows, by subject.
 | [One gesture does one thing](console-gestures.md) | A proof that the operator has looked is worthless if the page supplies it. |
 | [Scoped tokens](scoped-tokens.md) | Tokens in files still work when the cluster is broken. |
 | [Faults of a team's first day](first-day-faults.md) | The JDK's TLS takes more keys than BoringSSL, but its handshakes took three to five times as long. |
-| [Why the next leader is not told of fatal work](fatal-work-and-the-next-leader.md) | A process that dies at once can tell nobody, so every turn would have to be announced. |
+| [Telling the next leader of fatal work](fatal-work-and-the-next-leader.md) | A process that dies at once can tell nobody, so replicas share the work that they died in once they are back. |
+| [What a deploy can't know](what-a-deploy-cannot-know.md) | Why unsteady migrations, migrated repeats and an index's 409 remain. |
 
 ## Checking
 

@@ -29,3 +29,5 @@ The machine's other cores were overloaded, so the times say little. Those runs n
 
 The check passes more easily only because the tree takes longer, so we kept 256. Most refusals come while the nodes are cold, whatever the window.
 The rest come as the tree finishes, when single sagas' steps wait in the same lane as the children's. We expect that a fix needs a lane and a class of work for wide steps, which is a change of format.
+
+The check is no longer among those that CI draws, since it shows an open bug or not by the CPU that is spare. The expected failure in `CostlyWorkTest` always runs.
