@@ -31,7 +31,7 @@ Believing neither would take `NotSent` away: every saga would then hold its stoc
 
 After a restart, blocking code repeats a call in doubt. Its library has the same login, or one for another account, from a file or a vault that Skald never reads. Only the application knows, so it must say, and a name that is left unchanged is believed.
 
-A build with no name that escapes the check [repeats such a call only in the process that began it](bugs/inherited-blocking-needs-no-account.md). (`AccountsTest`)
+That a build which escapes the check is still run is a choice, and no proof. Stalling its repeats after each restart would be sound, and would turn each crash into an operator's work. (`AccountsTest`)
 
 A header that varies, in a service with no name, is the same pair: a request's id, or another account's token. Values are never saved, so the first can't be sent again either. There Skald stalls, and the test kit shows that in the first test, with the mend.
 

@@ -17,7 +17,7 @@ So does a node that `skald node` starts, which is how the image and the systemd 
 | Any node refuses to start. | `skald up` would stop a developer's cluster that needs no repeat. |
 | **Read from the action's class file whether it calls `attempt.blocking`.** | Chosen. It follows the attempt into helpers. |
 
-**Left.** An attempt that reaches blocking code only through an interface is not followed, and `skald up`, other launchers and `--force` only warn. [Their repeats now stall](inherited-blocking-needs-no-account.md). A name can also be left unchanged, which [no design sees](../assumptions-about-calls.md#an-account-with-no-name).
+**Left.** An attempt that reaches blocking code only through an interface is not followed, and `skald up`, other launchers and `--force` only warn. A name can also be left unchanged, which [no design sees](../assumptions-about-calls.md#an-account-with-no-name).
 
 **Cost.** A few class files are read at the start, and only for a service with no name.
 

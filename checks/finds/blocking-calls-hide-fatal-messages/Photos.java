@@ -36,6 +36,6 @@ public class Photos {
 
   public static void main(String[] args) {
     Skald.run(args, config -> App.named("photos").object("photo", new Photo(0))
-        .service(Service.of("database", Database.class, new Database()).withKeyLifetime(Duration.ofHours(3)).withAccount("shop")));
+        .service(Service.of("database", Database.class, new Database()).withKeyLifetime(Duration.ofHours(3))));
   }
 }

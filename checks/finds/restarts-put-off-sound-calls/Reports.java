@@ -28,6 +28,6 @@ public class Reports {
     Saga<Report, Integer> report = Saga.of("report", Report.class, plan ->
         plan.deadline(Duration.ofMinutes(5)).step("export", (in, done) -> new Database.Export()));
     Skald.run(args, config -> App.named("reports").saga(report)
-        .service(Service.of("database", Database.class, new Database(System.getProperty("log"))).withKeyLifetime(Duration.ofHours(3)).withAccount("shop")));
+        .service(Service.of("database", Database.class, new Database(System.getProperty("log"))).withKeyLifetime(Duration.ofHours(3))));
   }
 }

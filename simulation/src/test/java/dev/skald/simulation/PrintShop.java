@@ -104,8 +104,7 @@ public final class PrintShop {
             .service(
                 options.apply(
                     Service.of("printer", Printer.class, new Printer(() -> binder.call()))
-                        .withKeyLifetime(Duration.ofHours(3))
-                        .withAccount("shop")));
+                        .withKeyLifetime(Duration.ofHours(3))));
     cluster = new Cluster(app, layout, seed, null);
     time = cluster.time();
     time.runUntil(cluster::healthy, 60_000);

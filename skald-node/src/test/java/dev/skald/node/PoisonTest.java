@@ -182,9 +182,7 @@ public class PoisonTest {
             App.named("poison")
                 .object("taster", new Taster(0))
                 .service(
-                    Service.of("lab", Lab.class, new Lab())
-                        .withKeyLifetime(Duration.ofHours(3))
-                        .withAccount("shop")));
+                    Service.of("lab", Lab.class, new Lab()).withKeyLifetime(Duration.ofHours(3))));
   }
 
   @TempDir Path dir;

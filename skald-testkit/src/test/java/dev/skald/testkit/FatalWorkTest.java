@@ -115,8 +115,7 @@ class FatalWorkTest {
           .object("album", new Album(0))
           .service(
               Service.of("printer", Printer.class, new Printer())
-                  .withKeyLifetime(Duration.ofHours(3))
-                  .withAccount("shop"));
+                  .withKeyLifetime(Duration.ofHours(3)));
 
   private Cluster cluster = new Cluster(ALBUMS, new Layout(3, 1, 1, Settings.DEFAULT), 1, null);
   private final int[] deathsByNode = new int[5];

@@ -321,8 +321,7 @@ final class AttemptHandle implements Attempt {
   private <T> CompletionStage<T> block(Callable<T> work, boolean underKey) {
     synchronized (this) {
       try {
-        repeats.admitBlocking(
-            flight.blockingWork(), underKey, askedLookUp, flight.earlierInDoubt());
+        repeats.admitBlocking(underKey, askedLookUp);
       } catch (Failure barred) {
         throw object(barred);
       }

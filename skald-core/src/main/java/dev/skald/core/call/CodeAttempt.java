@@ -6,7 +6,6 @@ import dev.skald.api.Action;
 import dev.skald.api.Http;
 import dev.skald.api.Refusal;
 import dev.skald.api.RetryLater;
-import dev.skald.core.call.outgoing.BlockingWork;
 import dev.skald.core.call.outgoing.CallProgress;
 import dev.skald.core.call.outgoing.SavedRequest;
 import dev.skald.core.call.outgoing.Successor;
@@ -196,10 +195,6 @@ final class CodeAttempt extends InFlightCall {
     }
   }
 
-  BlockingWork blockingWork() {
-    return repeats().blockingWork(env.run());
-  }
-
   /** Makes the action's blocking call once the row says so. Any thread may call it. */
   <T> CompletionStage<T> blockOnceSaved(Callable<T> work) {
     Callable<T> leaving =
@@ -207,7 +202,8 @@ final class CodeAttempt extends InFlightCall {
           attempt.leave();
           return work.call();
         };
-    return onceSaved(progress -> progress.blocking(blockingWork()), () -> beginBlocking(leaving));
+    return onceSaved(
+        progress -> progress.blocking(repeats().blockingWork()), () -> beginBlocking(leaving));
   }
 
   private <T> CompletionStage<T> onceSaved(
@@ -227,8 +223,9 @@ final class CodeAttempt extends InFlightCall {
   /** Once the effect is durable, completes {@code saved} with the time at which it was written. */
   private void save(UnaryOperator<CallProgress> saving, CompletableFuture<Long> saved) {
     long now = loop.millis();
-    // An effect that was not applied may be made again with other credentials.
-    if (ended() || (effectSaved && saving.apply(progress()).equals(progress()))) {
+    // A request that was not applied may be sent again with other credentials.
+    if (ended()
+        || (effectSaved && saving.apply(progress()).requests().equals(progress().requests()))) {
       saved.complete(now);
       return;
     }

@@ -20,7 +20,7 @@ public final class Accounts {
     Map<String, Long> scope = request == null ? null : request.scope().digests();
     long saved =
         scope == null
-            ? progress.work().declaredAccount()
+            ? progress.work().account()
             : scope.getOrDefault(Scope.ACCOUNT, Scope.NO_ACCOUNT);
     return saved == Scope.NO_ACCOUNT ? declaredIn(keys) : shortened(saved);
   }

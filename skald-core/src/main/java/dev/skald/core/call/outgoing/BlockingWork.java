@@ -8,8 +8,7 @@ import dev.skald.model.wire.Output;
  *
  * @param code 0 if none has begun. Format 5 let an action make several, and saved one more than
  *     twice the number that were not harmless, plus one if any followed a failure.
- * @param account a positive hash of the name that its service had declared. With no name, a
- *     negative number for the process that made the call, or 0 before 0.7.0.
+ * @param account a hash of the name that its service had declared, or 0
  */
 public record BlockingWork(int code, long account) {
   public static final BlockingWork NONE = new BlockingWork(0);
@@ -23,16 +22,6 @@ public record BlockingWork(int code, long account) {
 
   public BlockingWork(int code) {
     this(code, Scope.NO_ACCOUNT);
-  }
-
-  /** Nothing shows an unnamed login, so it is taken to last only as long as its process. */
-  static BlockingWork unnamed(long run) {
-    return new BlockingWork(ONE.code, run | Long.MIN_VALUE);
-  }
-
-  /** The hash of the declared name, if there was one. */
-  long declaredAccount() {
-    return Math.max(account, Scope.NO_ACCOUNT);
   }
 
   static BlockingWork read(Input in, long account) {

@@ -78,37 +78,24 @@ public record Repeats(CallProgress progress, KeyPolicy keys, String actionKey, b
             .formatted(changed));
   }
 
-  /** What a blocking call of this build is saved as, in that run of a node's process. */
-  public BlockingWork blockingWork(long run) {
-    return keys.account() == null
-        ? BlockingWork.unnamed(run)
-        : new BlockingWork(BlockingWork.ONE.code(), Scope.accountOf(keys));
+  /** What a blocking call of this build is saved as, in format 6. */
+  public BlockingWork blockingWork() {
+    return new BlockingWork(BlockingWork.ONE.code(), Scope.accountOf(keys));
   }
 
   /**
    * Returns if the action may make a blocking call.
    *
-   * @param fresh what that would be saved as
    * @param underKey whether that is declared to run under the action's key
    * @param lookedUp as for {@link #admit}
-   * @param inDoubt whether an earlier attempt may have been applied
    */
-  public void admitBlocking(BlockingWork fresh, boolean underKey, boolean lookedUp, boolean inDoubt)
-      throws Failure {
+  public void admitBlocking(boolean underKey, boolean lookedUp) throws Failure {
     if (progress.request() != null) {
       throw new Failure(ResultCode.FAILED, secondEffect("a blocking call"));
     }
-    long account = progress.work().declaredAccount();
-    if (account != Scope.NO_ACCOUNT && account != fresh.account()) {
+    long account = progress.work().account();
+    if (account != Scope.NO_ACCOUNT && account != Scope.accountOf(keys)) {
       throw mayBeAnotherAccount("declared account");
-    }
-    if (keys.account() == null
-        && (inDoubt || restored)
-        && progress.blocked()
-        && progress.work().account() != fresh.account()) {
-      throw new Failure(
-          ResultCode.FAILED,
-          "A blocking call in doubt is not repeated by another process, since its service names no account and the login may have changed. If it has not, declare Service.withAccount, and such calls go on. Otherwise resolve the call");
     }
     if (restored && !progress.blocked() && (!underKey || lookedUp)) {
       String why = underKey ? "follows a look-up" : "chooses its own keys";
