@@ -174,6 +174,21 @@ class FatalWorkTest {
   }
 
   @Test
+  void theWaitPassesWithTheTimeThatASimulationSkips() {
+    cluster = new Cluster(ALBUMS, new Layout(1, 1, 1, Settings.DEFAULT), 1, null);
+    start();
+    deathsLeft = 2;
+    call(new Album.Order("odd"), "order");
+    cluster.time().runFor(15_000);
+    assertThat(stalled("what")).containsExactly("schedule odd");
+
+    cluster.time().skip(60_000);
+    cluster.time().runFor(2000);
+
+    assertThat(returns).isOne();
+  }
+
+  @Test
   void anActionUsesUpNoAttemptsWhileItIsPutOff() {
     deathsLeft = 6;
     call(new Album.Print(), "print");

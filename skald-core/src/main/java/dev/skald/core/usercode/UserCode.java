@@ -195,11 +195,11 @@ public final class UserCode {
     if (!suspects.contains(work) || waived.contains(owner)) {
       return;
     }
-    long now = loop.millis();
+    long now = loop.elapsedMillis();
     long wait = suspects.millisToWait(work, now);
     if (formerLeaderUnheard.getAsBoolean()) {
       long waited = now - putOffAt.getOrDefault(work, now);
-      wait = Math.max(wait, suspects.millisToAwaitFormerLeader(work, now) - waited);
+      wait = Math.max(wait, suspects.millisToAwaitFormerLeader(work, loop.millis()) - waited);
     }
     if (wait > 0) {
       if (putOffAt.putIfAbsent(work, now) == null) {
