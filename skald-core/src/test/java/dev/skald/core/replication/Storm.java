@@ -71,13 +71,12 @@ final class Storm {
   }
 
   /**
-   * Every group has 15 s. A slow disk that must save a checkpoint at every entry applies only 80 a
-   * second, and nothing that a replica does can hurry it. It may go on for as long as it never
-   * rests.
+   * Every group has 15 s. A larger group commits more, and a slow disk that must save a checkpoint
+   * at every entry applies only 80 a second. It may take 15 s more, if it never rests.
    */
   private void awaitLevel() {
     boolean level = group.runUntil(15_000, group::level);
-    while (!level && group.checkpointEvery == 1) {
+    for (int i = 0; i < 50 && !level && size > 3 && group.checkpointEvery == 1; i++) {
       Map<Run, Position> behind =
           group.runs().stream()
               .filter(run -> run.applied.index() < group.committed())
