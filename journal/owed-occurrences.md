@@ -50,7 +50,7 @@ Schedules that no turn awaits still fire by `passed`.
 | A late firing sets its own interval again | It counted from the present, and so skipped what an outage had left. It counts from `dueAt()` if the schedule that it replaces is due. |
 | A firing replaces an occurrence of the same instant, or an earlier one that threw | It gives way. Of several that replace each other, the one that would close the circle goes ahead. |
 | An undo sets a schedule whose deletion its saga puts off | The deletion waits for the undo, so the undo [moves it](unavoidable-limits.md#an-undo-that-renews-a-time-out-whose-deletion-awaits-it), if it is a single time. At first it also replaced the schedules behind the deletion, and so lost their bills whenever the deletion did not then happen. It now waits for those, as other turns do. We did not let them pass the deletion: the undo's next run might not move it, and they would have run past their ending. |
-| A signal that passed a put-off deletion | Deleted, with its trial run and its search of the journal. It could cancel the deletion, so that bills ran on. The saga then timed out, until [a stricter trial](bugs/put-off-ending-holds-saga-signal.md) came back. |
+| A signal that passed a put-off deletion | Deleted, with its trial run and its search of the journal. It could cancel the deletion, so that bills ran on. The saga now times out, and the wait is listed. [A stricter trial](bugs/put-off-ending-holds-saga-signal.md) failed too. |
 
 Rows with 0.5.0's lists of changes are still read and fired (`StoredChangesTest`, `ReleasedDepotTest`). No turn adds to such a list.
 

@@ -16,4 +16,6 @@ signal left the state alone. In one run at 929b5a6eb the saga timed out, and the
 
 **Siblings** (read). An entry of a collection that the signal's turn writes would do the same.
 
-**Open.**
+**Fix.** We [undid the passing](put-off-ending-holds-saga-signal.md), which no release had. The saga times out, as in 0.6.0.
+
+**Test.** The check of this name.

@@ -17,4 +17,6 @@ listed as `WAITS_FOR_DELETION`, which `ScheduleOrder.mayTryToPass` lets later on
 
 **Siblings** (read). So is a schedule passed that needs another build during a roll, is put off as fatal work, or meets a node that is short of memory.
 
-**Open.**
+**Fix.** We [undid the passing](put-off-ending-holds-saga-signal.md), which no release had. The saga times out, as in 0.6.0.
+
+**Test.** The check of this name.

@@ -736,8 +736,15 @@ class LateSchedulesTest {
       stopFor(outageMillis);
     }
 
-    assertThat(billsAfter(300_000)).isEqualTo("aaa!+x");
-    assertThat(stalled()).doesNotContain("schedule");
+    String bills = billsAfter(300_000);
+
+    OpenBug.expect(
+        "The signal awaits the deletion, which awaits its saga",
+        () -> assertThat(bills).isEqualTo("aaa!+x"),
+        () -> {
+          assertThat(bills).isEqualTo("aaa");
+          assertThat(stalled()).contains("schedule finish");
+        });
   }
 
   @ParameterizedTest
@@ -756,7 +763,12 @@ class LateSchedulesTest {
     cluster.time().runFor(175_000);
     send("use", new Plan.Use("late"));
 
-    assertThat(billsAfter(200_000)).isEqualTo("aaa/!+x");
+    String bills = billsAfter(200_000);
+
+    OpenBug.expect(
+        "The signal awaits the deletion, which awaits its saga",
+        () -> assertThat(bills).isEqualTo("aaa/!+x"),
+        () -> assertThat(bills).isEqualTo("aaa/"));
   }
 
   @Test

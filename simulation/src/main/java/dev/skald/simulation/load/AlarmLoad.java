@@ -7,9 +7,7 @@ import dev.skald.simulation.check.Invariant;
 import dev.skald.simulation.lab.Alarm;
 import dev.skald.simulation.lab.Metronome;
 import dev.skald.simulation.lab.Procession;
-import dev.skald.simulation.lab.Rental;
 import dev.skald.testkit.cluster.Timeline;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Sets, replaces and cancels schedules, and deletes their objects. */
@@ -19,7 +17,6 @@ public final class AlarmLoad implements Load {
   private final Timeline time;
   private final List<String> alarms;
   private final List<String> names;
-  private final List<String> rentals = new ArrayList<>();
   private int tokens;
 
   public AlarmLoad(Client client, Dice dice, Timeline time) {
@@ -39,12 +36,6 @@ public final class AlarmLoad implements Load {
     }
     if (dice.chance(0.03)) {
       client.persist(client.call("procession", alarm, form()));
-    }
-    if (dice.chance(0.05)) {
-      String key = client.newName("rental");
-      rentals.add(key);
-      Rental.Begin begin = new Rental.Begin(key, dice.between(50, 500), dice.between(20, 1000));
-      client.persist(client.call("rental", key, begin));
     }
     Event<Alarm> message = message(name);
     client.persist(client.call("alarm", alarm, message));
@@ -102,12 +93,6 @@ public final class AlarmLoad implements Load {
 
   @Override
   public void audit() {
-    for (String key : rentals) {
-      Rental rental = client.state("rental", key, Rental.class);
-      Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(
-          rental.wrong().isEmpty() && rental.endsAt() == 0,
-          () -> "rental/" + key + " is " + rental);
-    }
     for (String key : alarms) {
       Alarm alarm = client.state("alarm", key, Alarm.class);
       Invariant.SCHEDULES_ONCE_NEVER_EARLY.require(

@@ -73,7 +73,6 @@ final class Firings {
   private final ScheduleOrder order;
   private final SlowTurns slow;
   private final RetrySpacing spacing;
-  private final WaitingDeletions deletions;
 
   private final Backlogs backlogs;
 
@@ -93,9 +92,7 @@ final class Firings {
       ScheduleBook schedules,
       ScheduleOrder order,
       SlowTurns slow,
-      RetrySpacing spacing,
-      WaitingDeletions deletions) {
-    this.deletions = deletions;
+      RetrySpacing spacing) {
     this.order = order;
     this.slow = slow;
     this.spacing = spacing;
@@ -181,18 +178,15 @@ final class Firings {
     }
     Due first = order.firstToFire(object, due);
     CodeName code = due.code();
-    boolean behind = first == null || !first.timer().equals(timer);
-    Due deletion = behind && first != null && order.mayTryToPass(due, first) ? first : null;
-    if (behind
-        && deletion == null
+    if ((first == null || !first.timer().equals(timer))
         && place == Place.FIRST
         && order.isOneOfMany(due)
         && backlogs.hasRoomFor(timer.object())) {
       waitInBacklog(due, first);
     } else if (first == null) {
       schedules.replace(timer, schedule, schedule.dueAt(context.passed() + 1, schedule.failures()));
-    } else if (behind && deletion == null) {
-      giveWay(due, first, place, Stall.GAVE_WAY);
+    } else if (!first.timer().equals(timer)) {
+      giveWay(due, first, place);
     } else if (slow.mustQueue(timer.object(), code)) {
       Ticket ticket = new Ticket(due);
       Runnable attempt = () -> fireFromLine(ticket);
@@ -203,14 +197,10 @@ final class Firings {
       } else {
         schedules.replace(timer, schedule, putOff(due, schedule.failures()));
       }
-    } else if (deletion != null) {
-      if (!passes(object, due)) {
-        giveWay(due, deletion, place, Stall.WAITS_FOR_DELETION);
-      }
     } else {
       switch (runTurn(object, due, place)) {
         case Result.Over over -> {}
-        case Result.Replaces(Due owed) -> giveWay(due, owed, place, Stall.GAVE_WAY);
+        case Result.Replaces(Due owed) -> giveWay(due, owed, place);
         case Result.Stalled stalled -> stall(due, stalled);
       }
     }
@@ -297,22 +287,6 @@ final class Firings {
     return OVER;
   }
 
-  /** Runs a single time that is behind a waiting deletion, and keeps its turn if that may pass. */
-  private boolean passes(ObjectRow object, Due due) {
-    Schedule schedule = due.schedule();
-    try {
-      Turns.Done done = runHandler(object, schedule, null, due.occurrence());
-      if (!deletions.mayBePassedBy(object, done.turn())) {
-        return false;
-      }
-      consume(due.timer(), schedule, null, due.occurrence());
-      turns.apply(object, done, entry(due.timer(), schedule, Entry.Verdict.APPLIED, ""));
-      return true;
-    } catch (Refusal | Failure notItsTurn) {
-      return false;
-    }
-  }
-
   private void stall(Due due, Result.Stalled stalled) {
     int failures = due.schedule().failures() + 1;
     if (stalled.stall() == Stall.FAILED) {
@@ -347,8 +321,8 @@ final class Firings {
    * Puts a schedule behind an earlier one of its object, which gets its turn if it can take it. If
    * that is stalled, this is listed too.
    */
-  private void giveWay(Due due, Due earlier, Place place, Stall stall) {
-    int failures = listBehind(due, earlier, stall);
+  private void giveWay(Due due, Due earlier, Place place) {
+    int failures = listBehind(due, earlier);
     long passed = context.passed();
     long next = Math.max(earlier.schedule().due(), passed);
     boolean lends = (place == Place.FIRST || place == Place.AHEAD) && next == passed;
@@ -369,7 +343,7 @@ final class Firings {
       return;
     }
     Schedule schedule = due.schedule();
-    int failures = listBehind(due, earlier, Stall.GAVE_WAY);
+    int failures = listBehind(due, earlier);
     if (failures != schedule.failures()) {
       schedules.replace(due.timer(), schedule, schedule.dueAt(schedule.due(), failures));
     }
@@ -381,12 +355,16 @@ final class Firings {
   }
 
   /** Lists a schedule if the earlier one is stalled, and gives the failures that it has then. */
-  private int listBehind(Due due, Due earlier, Stall stall) {
+  private int listBehind(Due due, Due earlier) {
     if (earlier.schedule().failures() == 0 || !order.holdsLaterOnes(due)) {
       return due.schedule().failures();
     }
     int failures = Math.max(due.schedule().failures(), 1);
-    report(due.timer(), "it waits for the schedule " + earlier.timer().name(), failures, stall);
+    report(
+        due.timer(),
+        "it waits for the schedule " + earlier.timer().name(),
+        failures,
+        Stall.GAVE_WAY);
     return failures;
   }
 

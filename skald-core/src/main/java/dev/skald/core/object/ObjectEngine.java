@@ -62,9 +62,7 @@ public final class ObjectEngine {
     clients = new Invocations(context, journal, turns);
     steps = new Steps(context, turns, outbox, stepKeys, parking, slow, held);
     events = new Events(context, turns, outbox, refused, slow, spacing, parking, steps);
-    firings =
-        new Firings(
-            context, turns, outbox, schedules, order, slow, spacing, new WaitingDeletions(journal));
+    firings = new Firings(context, turns, outbox, schedules, order, slow, spacing);
     turns.fireOwedThrough(new OwedFirings(context, order, firings, slow)::fireBefore);
   }
 

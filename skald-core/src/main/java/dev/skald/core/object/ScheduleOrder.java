@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>An object's occurrences fire in the order of their times. Later ones pass only one whose
  *       handler has run and failed, since they may be what mends it, or one that a recovery
- *       {@linkplain HeldSchedules holds}. A signal may also pass {@linkplain WaitingDeletions a
- *       deletion}.
+ *       {@linkplain HeldSchedules holds}.
  *   <li>An occurrence that is due is owed, and fires before any turn that sets its schedule again.
  * </ul>
  */
@@ -43,21 +42,10 @@ final class ScheduleOrder {
     /** It has run, and would delete its object, on which a saga may yet undo a step. */
     WAITS_TO_DELETE,
     /** See {@link HeldSchedules}. */
-    HELD,
-    /** It has been run on trial, and may not pass a deletion that waits. */
-    WAITS_FOR_DELETION;
+    HELD;
 
-    /** Earlier releases read only the first byte, and know only the first four positions. */
     byte[] note() {
-      return switch (this) {
-        case FAILED -> Bytes.EMPTY;
-        case WAITS_FOR_DELETION -> new byte[] {(byte) GAVE_WAY.ordinal(), (byte) ordinal()};
-        default -> new byte[] {(byte) ordinal()};
-      };
-    }
-
-    static Stall of(byte[] note) {
-      return note.length == 0 ? FAILED : values()[note[note.length - 1]];
+      return this == FAILED ? Bytes.EMPTY : new byte[] {(byte) ordinal()};
     }
   }
 
@@ -89,23 +77,6 @@ final class ScheduleOrder {
       return due;
     }
     return firstAmong(due, schedules.earliestPutOff(), object);
-  }
-
-  /**
-   * Whether it is a single time that waits only for a deletion, and for what can't pass that. It is
-   * then run on trial. So those that pass keep their order.
-   */
-  boolean mayTryToPass(Due due, Due first) {
-    if (due.schedule().recurs() || stallOf(first) != Stall.WAITS_TO_DELETE) {
-      return false;
-    }
-    List<Key> others = schedules.beside(due.timer(), MOST_READ);
-    return others.size() < MOST_READ
-        && others.stream()
-            .map(schedules::at)
-            .filter(other -> other.occurrence() < due.occurrence() && !other.schedule().recurs())
-            .filter(other -> !other.timer().equals(first.timer()) && holdsLaterOnes(other))
-            .allMatch(other -> stallOf(other) == Stall.WAITS_FOR_DELETION);
   }
 
   /** As {@link #firstToFire}, for an occurrence that has not come to the head of the queue. */
@@ -232,8 +203,10 @@ final class ScheduleOrder {
     Timer timer = due.timer();
     StalledWork.Item item =
         context.stalledWork.find(timer.object(), StalledWork.Kind.SCHEDULE, timer.name());
-    // With no entry, nothing shows that it has run. Its next try lists it.
-    return item == null ? Stall.UNTRIED : Stall.of(item.work());
+    if (item == null) {
+      return Stall.UNTRIED; // Nothing shows that it has run. Its next try lists it.
+    }
+    return item.work().length == 0 ? Stall.FAILED : Stall.values()[item.work()[0]];
   }
 
   /** The failure of a turn whose owed occurrence can't fire yet. */
