@@ -124,11 +124,11 @@ We also suspected the rule of lengthening the longest write while 800,000 remind
 | `aScheduleWhoseRowIsFull*`, `soDoesOneWhoseHandlerThrows`, `aCancelDropsWhatWasKept` | 300 refusals lose no bill, and a cancel drops what they waited for. |
 | `aCallSeesALateFiringThatSetsItsOwnTimeAgain` | All three payouts come before the call. Each is still made once. |
 | `noBillPassesADeletionThatASagaPutsOff` | Its step cancels first. `aStepWaitsForADeletionUntilItsSagaIsUndone` has one that does not. |
-| `aSignalPassesTheDeletion*` | A case of `norDoesASignal` |
+| `aSignalPassesTheDeletion*` | It is back, as an open bug. |
 | The checks `paused-time-out-cannot-slide`, `lagging-interval-cannot-be-slowed`, `reordered-event-drops-late-bills`, `full-schedule-refuses-its-mending`, `many-changes-drop-failed-bills` | `owed-occurrence-holds-its-renewal` demands the 429 with its mend, and then every bill. |
 | `random-cron-drops-late-bill` | Exactly those that owe a bill get 429, and all are billed. |
 | `missed-occurrences-fire-separately` | Its probe of the cluster set a paused schedule again, and now uses a new object. Its verdict is unchanged. |
-| `put-off-ending-holds-saga-signal`, `put-off-ending-holds-parents-signal` | The first demands the listing, the time-out and then the deletion. |
+| `put-off-ending-holds-saga-signal`, `put-off-ending-holds-parents-signal` | They are back, as open bugs. |
 | `anUndoDoesNotWaitForTheDeletionThatWaitsForIt`, which accepted two lost bills | One test demands those bills, and another the listing of an undo that would drop them. |
 
 An independent tester read the replacements against the tests and checks that they replace, and found them as strict, but for the last row. `RenewalsTest` and `renewals-are-never-refused` did not look at the order of turns' times, and now do.

@@ -16,4 +16,4 @@ That alone would deadlock: a step or an undo that replaces a held schedule would
 
 **Tests.** `LateSchedulesTest.noBillPassesADeletionThatASagaPutsOff` and `anUndoDoesNotWaitForTheDeletionThatWaitsForIt`, and the check of this name.
 
-An independent tester showed that cost as `put-off-ending-holds-saga-signal`, which 0.4.0 passes. Such a signal [may now pass](put-off-ending-holds-saga-signal.md) if no bill can come of it.
+An independent tester showed that cost as `put-off-ending-holds-saga-signal`, which 0.4.0 passes. [Two fixes for that](put-off-ending-holds-saga-signal.md) were undone.
