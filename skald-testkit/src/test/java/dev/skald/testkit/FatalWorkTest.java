@@ -292,6 +292,42 @@ class FatalWorkTest {
   }
 
   @Test
+  void aCommitClearsADeathThatIsReportedLater() {
+    killOnceAndCommit(5000);
+    cluster.time().runUntil(cluster::healthy, 30_000);
+    cluster.time().runFor(10_000);
+    leader().crash();
+    cluster.time().runFor(3000);
+
+    assertThat(callAnyNode(new Album.Render("odd"), "render").status()).isEqualTo(200);
+  }
+
+  @Test
+  void norIsThatDeathAddedToTheNextLeaders() {
+    killOnceAndCommit(8000);
+    deathsLeft = 1;
+    callAnyNode(new Album.Order("odd"), "order");
+
+    cluster.time().runFor(20_000);
+
+    assertThat(deaths).isEqualTo(2);
+    assertThat(returns).isEqualTo(2);
+  }
+
+  private void killOnceAndCommit(long millisToRestart) {
+    restartMillis = millisToRestart;
+    deathsLeft = 1;
+    call(new Album.Order("odd"), "order");
+    cluster.time().runUntil(() -> returns == 1, millisToRestart);
+    cluster.time().runFor(500);
+  }
+
+  private Response callAnyNode(Object message, String handler) {
+    Node node = cluster.nodes().stream().filter(Node::up).findFirst().orElseThrow();
+    return cluster.ask(node, Request.invoke("album", "a", handler, Json.write(message), ""));
+  }
+
+  @Test
   void aKillBesideADeadFollowerPutsNothingOff() {
     useFiveCopies();
     cluster.nodes().stream().filter(node -> !node.equals(leader())).toList().getLast().crash();

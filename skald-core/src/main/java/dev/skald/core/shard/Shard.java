@@ -447,7 +447,7 @@ final class Shard implements Replica.Owner {
     ShardSpec begun = LostChanges.asBegun(spec, state, env.clusterMap());
     Context context = new Context(env, begun, loop, state, clock, counters);
     context.user.onOutOfMemory(owner -> hungCode.add(owner, loop.millis()));
-    context.user.awaitFormerLeader(() -> suspects.awaitsFormerLeader(spec));
+    context.user.awaitFormerLeader(() -> suspects.awaitsFormerLeader(spec), suspects.soundWork);
     Leader leader = new Leader(context, unreadableWork);
     leader.await(awaited);
     hungCode.forEach(leader::quarantine);
@@ -633,7 +633,7 @@ final class Shard implements Replica.Owner {
     if (!leads()) {
       awaited.forgetIfLapsed(loop.millis());
     }
-    suspects.tick();
+    suspects.tick(spec);
     hungCode.forgetOld(loop.millis());
     hungCode.forgetResumed(env.slowCode(), state);
     if (proposer != null) {

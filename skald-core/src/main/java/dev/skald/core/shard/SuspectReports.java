@@ -5,6 +5,7 @@ import dev.skald.core.environment.Environment;
 import dev.skald.core.frame.Frames;
 import dev.skald.core.port.Loop;
 import dev.skald.core.replication.Replica;
+import dev.skald.core.usercode.SoundWork;
 import dev.skald.core.usercode.Suspects;
 import dev.skald.model.wire.Format;
 import dev.skald.model.wire.Input;
@@ -24,6 +25,8 @@ final class SuspectReports {
     int toldVersion;
     long repeatAt = Long.MIN_VALUE;
   }
+
+  final SoundWork soundWork = new SoundWork();
 
   private final Environment env;
   private final Loop loop;
@@ -55,6 +58,7 @@ final class SuspectReports {
   /** The shard has another leader, or none. Peers may have restarted, and are told again. */
   void leaderChanged(int leader) {
     peers.values().forEach(peer -> peer.heardSinceElection = false);
+    soundWork.leaderChanged(leader == env.node());
     if (leader != Replica.NOBODY && leader != env.node()) {
       formerLeader = leader;
     }
@@ -72,9 +76,13 @@ final class SuspectReports {
 
   void receive(int node, Input frame) {
     suspects.hear(node, frame, loop.millis());
+    soundWork.acquitIn(suspects);
   }
 
-  void tick() {
+  void tick(ShardSpec spec) {
+    if (soundWork.isCollecting() && !awaitsFormerLeader(spec)) {
+      soundWork.stopCollecting();
+    }
     suspects.forgetOld(loop.millis());
   }
 

@@ -73,6 +73,7 @@ public final class UserCode {
   private final Map<Long, Long> putOffAt = new HashMap<>();
 
   private BooleanSupplier formerLeaderUnheard = () -> false;
+  private SoundWork soundWork = new SoundWork();
 
   /** The owners that an operator has lately retried, the latest last. Their work does not wait. */
   private final SequencedSet<Address> waived = new LinkedHashSet<>();
@@ -136,7 +137,8 @@ public final class UserCode {
   }
 
   /** Gives it what tells whether the last leader has been silent since this one was elected. */
-  public void awaitFormerLeader(BooleanSupplier unheard) {
+  public void awaitFormerLeader(BooleanSupplier unheard, SoundWork meanwhile) {
+    soundWork = meanwhile;
     formerLeaderUnheard = unheard;
   }
 
@@ -169,7 +171,7 @@ public final class UserCode {
     check(owner, name);
     long work = fatalWork.fingerprint(owner, name, input);
     checkWait(owner, name, work);
-    return () -> fatalWork.noting(work, firstSlot, code);
+    return soundWork.isExcused(work) ? code : () -> fatalWork.noting(work, firstSlot, code);
   }
 
   /**
@@ -263,9 +265,9 @@ public final class UserCode {
       throws Refusal, Failure {
     long work = fatalWork.fingerprint(owner, name, input);
     checkWait(owner, name, work);
-    if (fatalWork.suspects.contains(work)) {
+    if (fatalWork.suspects.contains(work) || soundWork.wants(work)) {
       // Its return would prove less: an equal message later in the batch may be the fatal one.
-      afterCommit.accept(() -> fatalWork.suspects.acquit(work));
+      afterCommit.accept(() -> committed(work));
     }
     long began = loop.nanos();
     long waited = timed ? loop.waitedForCoreNanos(began - FORGIVEN_NANOS) : 0;
@@ -319,11 +321,18 @@ public final class UserCode {
     throw new Failure(ResultCode.FAILED, HUNG);
   }
 
+  private void committed(long work) {
+    soundWork.add(work);
+    if (fatalWork.suspects.contains(work)) {
+      fatalWork.suspects.acquit(work);
+    }
+  }
+
   private <T extends @Nullable Object> T runUnlessAReadFails(long work, Code<T> code)
       throws Refusal, Failure {
     failedRead = null;
     try {
-      return fatalWork.noting(work, firstSlot, code);
+      return soundWork.isExcused(work) ? code.run() : fatalWork.noting(work, firstSlot, code);
     } finally {
       requireNoFailedRead();
     }
