@@ -30,6 +30,7 @@ In the first case the successor must run that turn at once, and it does not know
 - Each node keeps only its own deaths, in its page (`FatalWork`), and tells them to the replicas that it hears, once a second (`SuspectReports`). `Suspects` adds them up. A report replaces the last, so nothing counts twice.
 - A report goes ahead of the node's votes and acknowledgements. No row is needed, and so no commit, for which there is no majority just then.
 - A leader that commits the work says so to each node that reported it. Otherwise kills of different nodes, weeks apart, would add up against a busy handler.
+- The commit usually comes before the dead node can report. So a new leader [remembers what it commits](bugs/one-cut-step-undoes-later-sagas.md) while the last is silent, and [runs that unnoted](bugs/kills-put-off-sound-step.md).
 - A single death is news for a minute, so an ordinary kill leaves no lasting traffic.
 - Blocking code that is seen to call `System.exit` counts as two deaths at once. Its node tells its peers as it hands over, so that costs one node.
 - Blocking code runs with its fingerprint in its thread's name. After a native crash, the next process finds that name in the JVM's report (`CrashReport`), and counts a death. It costs two renamings of a thread for each blocking call.

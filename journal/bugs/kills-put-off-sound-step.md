@@ -20,4 +20,11 @@ has no saga in it, so new orders wait as well, and their deadlines run meanwhile
 
 **Siblings.** [One cut step is enough](one-cut-step-undoes-later-sagas.md) if the next leader dies too. By reading, clients' equal calls wait in the same way.
 
-**Open.**
+**Fix.** While the last leader is silent, work that its successor has committed runs unnoted there (`SoundWork`). So the two kills count as one death, as they would have if the first had been cleared.
+That needs nothing stored, and no new frame.
+
+**Cost.** A message that commits once, and ends the process at its next run, goes uncounted in that time. So it may stop one more node.
+
+**What is left** (read). Two kills with no commit of that work between them still put it off, since they look just like fatal work.
+
+**Tests.** `FatalWorkTest.norIsThatDeathAddedToTheNextLeaders`, and the check of this name, whose orders now complete in 1 s.

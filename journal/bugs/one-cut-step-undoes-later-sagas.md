@@ -21,4 +21,12 @@ and the sagas' deadlines run meanwhile.
 
 **Siblings.** [Two kills in equal steps](kills-put-off-sound-step.md). By reading, a leader that is paused or cut off would do as the second fault.
 
-**Open.**
+**Fix.** While the last leader is silent, its successor remembers the first 4,096 pieces of work that it commits (`SoundWork`). A death that is reported in one of those is cleared at once.
+
+**Cost.** A look-up for each turn while the last leader is silent, and otherwise a test of a flag. Neither was timed.
+
+**Rejected,** on paper. Stopping a saga's clocks while its step is put off would leave the wait, and a saga with a fatal step would never time out.
+
+**What is left** (read). The memory ends with the successor's term. If it dies before the first node is back, and stays down, that work can still wait 30 s.
+
+**Tests.** `FatalWorkTest.aCommitClearsADeathThatIsReportedLater`, and the check of this name, whose orders now complete in 1 s.
