@@ -10,4 +10,6 @@
 **Fix.** A node waits only for a split that its map did not have when it started. After a restart the upper half asks its peers at once, and still takes the lower half's copy if that comes first.
 So a node that restarts in the moment of a split may fetch a snapshot where it could have linked files.
 
+A moved replica that has lost its store no longer waits at a start either. So the planted bug `storeless-log-unowned` escaped its test, which had relied on that wait, and has a new one.
+
 **Test.** `SplitTest.restartsDoNotRenewTheWaitForALowerHalfThatCannotCopy`. The seed passes at its own commit with this fix, though the fix may change its trace before the fault.

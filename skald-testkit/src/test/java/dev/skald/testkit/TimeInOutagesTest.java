@@ -14,6 +14,7 @@ import dev.skald.testkit.cluster.Cluster;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testkit.cluster.Timeline;
+import dev.skald.testsupport.OpenBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,12 +69,16 @@ class TimeInOutagesTest {
   }
 
   @Test
-  void aTurnFollowsTheLaterOfTwoClocksWithinASecond() {
+  void aTurnShouldHaveTheTrueTimeBesideAStoppedNodeAndAFastClock() {
     cluster.node((leader.index() + 1) % 3).crash();
     cluster.node((leader.index() + 2) % 3).setClockError(800);
     time.runFor(20_000);
 
-    assertThat(errorOfATurn()).isBetween(750L, 850L);
+    long error = errorOfATurn();
+    OpenBug.expect(
+        "of two clocks within a second, the later is followed",
+        () -> assertThat(error).isBetween(0L, 50L),
+        () -> assertThat(error).isBetween(750L, 850L));
   }
 
   @ParameterizedTest

@@ -46,6 +46,28 @@ class DroppedReplicaTest {
     assertThat(left.disk().start(false).openLog(0, new VirtualLoop().loop).lastIndex()).isZero();
   }
 
+  /** Its map already has the shard elsewhere, so only its log can tell that it was here. */
+  @Test
+  void orAfterItHadHeardOfTheMove() {
+    MemoryDisk log = left.disk().logDisk();
+    log.beforeChange =
+        () -> {
+          left.disk().setFull(true); // For the log alone.
+          cluster.time().afterMicros(0, () -> left.disk().setFull(false));
+        };
+    moveTo(4, () -> shard().isOn(4));
+    cluster.time().runFor(10_000);
+    left.crash();
+    log.beforeChange = () -> {};
+    left.disk().loseStore(0);
+
+    left.start();
+    cluster.time().runFor(10_000);
+
+    left.crash();
+    assertThat(left.disk().start(false).openLog(0, new VirtualLoop().loop).lastIndex()).isZero();
+  }
+
   @Test
   void itsStoreGoesOnlyOnceItsLogIsDurablyEmpty() {
     MemoryDisk log = left.disk().logDisk();
