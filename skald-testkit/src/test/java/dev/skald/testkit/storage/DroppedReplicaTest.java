@@ -62,7 +62,7 @@ class DroppedReplicaTest {
     left.disk().loseStore(0);
 
     left.start();
-    cluster.time().runFor(10_000);
+    cluster.time().runFor(15_000); // It trusts its map 10 s after the directory has answered.
 
     left.crash();
     assertThat(left.disk().start(false).openLog(0, new VirtualLoop().loop).lastIndex()).isZero();
