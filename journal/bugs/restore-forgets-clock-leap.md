@@ -1,0 +1,18 @@
+# A restore forgets that the clock had leapt
+
+**Found by** an independent tester, trying the fix for [a restart that forgot a leap](restart-forgets-clock-leap.md).
+
+**Harm.** After a restore, a deposit that the backup holds applies again when it is repeated within its retention. The manual tells clients to repeat their requests then.
+
+**Promise.** When several clocks are wrong, a key may expire early only "if the clocks leap while their nodes are down" (`docs/promises.md`). Here the node ran, and recorded the leap.
+
+**Trigger.** A single node's clock leaps two days, with a retention of an hour. A backup is taken seconds later, and restored.
+
+**Seen.** Every repeat applied twice, in 3 runs of 3. Without the leap, none of 10 did (one run). It is no regression: 929b5a6eb fails too.
+In the original cluster, the keys outlasted the leap, the backup, a SIGTERM and a kill.
+
+**Cause.** Not found. `Restore.adapt` does not delete the row `Leaps`.
+
+**Siblings.** We did not try three nodes, the archive or `--from-copy`.
+
+**Open.** `checks/finds/restore-forgets-clock-leap` shows it.
