@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class LeaderState implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderState.class);
 
+  /** The syncs, one after another, of two votes, an opening entry and the write that waits. */
+  private static final int SYNCS_TO_REPLACE = 4;
+
   /** The most entries that may be proposed and not yet committed. */
   private static final int MAX_UNCOMMITTED = 1024;
 
@@ -396,24 +399,29 @@ final class LeaderState implements Role {
   }
 
   /**
-   * Whether the others would be quicker without it. If they need its disk too, or theirs stall as
-   * well, an election only adds to the delay. Until its term has opened, a change loses no work.
+   * Whether the others would be quicker without it. A whole quorum of them must be ahead, and for
+   * longer than their own disks would take over an election. They may only have stalled once, so a
+   * slow sync's lead is always enough. Until its term has opened, a change loses no work.
    */
   private boolean holdsOthersUp() {
     long synced = log.gate.durableIndex();
-    long ahead = count(each -> each.match() > synced);
-    if (ahead <= needed) {
+    if (count(each -> each.match() > synced) < needed
+        || count(each -> couldGoOn(each, synced)) <= needed) {
       keptUpAt = context.now();
-    }
-    if (count(this::couldVote) <= needed || ahead < needed) {
       return false;
     }
-    return log.gate.waitedMillis() >= Timing.SLOW_SYNC
-        || (synced < firstIndex && context.now() - keptUpAt >= Timing.TRANSFER);
+    long waited = log.gate.waitedMillis();
+    long behind = context.now() - keptUpAt;
+    long theirSync = waited - behind;
+    return behind >= Math.min(SYNCS_TO_REPLACE * theirSync, Timing.SLOW_SYNC)
+        && (waited >= Timing.SLOW_SYNC || (synced < firstIndex && behind >= Timing.TRANSFER));
   }
 
-  private boolean couldVote(FollowerProgress follower) {
-    return inTouch(follower) || (counts(follower) && follower.contact.answersTheOther());
+  /** Whether it has synced more than {@code index}, or may have behind a cut link. */
+  private boolean couldGoOn(FollowerProgress follower, long index) {
+    return inTouch(follower)
+        ? follower.match() > index
+        : counts(follower) && follower.contact.answersTheOther();
   }
 
   private boolean inTouch(FollowerProgress follower) {

@@ -29,7 +29,8 @@ sealed interface Role permits Role.Leaderless, FollowerState, LeaderState {
           // A follower skips the trial when its leader hands over to it.
           case Leaderless.CANDIDATE ->
               this == Leaderless.PRE_CANDIDATE || this instanceof FollowerState;
-          case LeaderState leader -> this == Leaderless.CANDIDATE;
+          // A vote may come after its election has timed out.
+          case LeaderState leader -> this instanceof Leaderless;
         };
     return Invariant.transition(this, next, allowed);
   }

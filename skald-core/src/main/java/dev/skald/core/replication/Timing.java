@@ -26,7 +26,7 @@ final class Timing {
   /** How long a hand-over, or a new leader's first sync, may hold the group up. */
   static final long TRANSFER = 300;
 
-  /** A sync this late bars standing, and makes a leader yield to a follower that is ahead. */
+  /** A sync this late bars standing, and makes a leader yield to a quorum that is ahead. */
   static final long SLOW_SYNC = 1000;
 
   /** A sync this late counts as a failed disk, however the others are doing. */

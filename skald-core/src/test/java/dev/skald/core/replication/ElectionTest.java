@@ -172,6 +172,55 @@ class ElectionTest {
     }
   }
 
+  /** A log that was idle may have two syncs of its own to finish first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaderStaysIfAnElectionWouldTakeLongerThanItsSync(boolean justElected) {
+    for (int seed = 0; seed < 20; seed++) {
+      Group group = Group.started(seed);
+      group.machine(2).diskMicros = 450_000;
+      group.run(0).replica.transferTo(1);
+      group.await(100, () -> group.run(1).log.term() == 3);
+      if (justElected) {
+        group.machine(1).diskMicros = 600_000;
+      } else {
+        group.pass(3000);
+        group.machine(1).diskMicros = 600_000;
+        group.run(1).propose(8);
+      }
+
+      group.pass(4000);
+      assertThat(group.run(1).leadingTerm).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aFollowerThatStalledOnceDoesNotKeepAStuckLeader() {
+    Group group = Group.started(1);
+    group.machine(0).diskStuck = group.machine(2).diskStuck = true;
+    group.run(0).propose(8);
+    group.pass(700);
+    group.machine(2).diskStuck = false;
+
+    group.await(1300, () -> group.run(1).leads() || group.run(2).leads());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aVoteCountsThoughItsElectionHasTimedOut(int copies) {
+    for (int seed = 0; seed < 20; seed++) {
+      Group group = Group.started(copies, seed);
+      for (int node = 2; node < copies; node++) {
+        group.machine(node).diskMicros = 250_000;
+      }
+      group.kill(0);
+
+      // The silence, and then three syncs of up to 0.5 s: the term, the vote and the opening entry.
+      group.await(2500, () -> group.leader() != null);
+      assertThat(group.leader().leadingTerm).isEqualTo(3);
+    }
+  }
+
   @Test
   void itYieldsIfOnlyItsLinkToTheThirdIsCut() {
     Group group = Group.started(1);
