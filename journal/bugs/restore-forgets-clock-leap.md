@@ -11,8 +11,10 @@
 **Seen.** Every repeat applied twice, in 3 runs of 3. Without the leap, none of 10 did (one run). It is no regression: 929b5a6eb fails too.
 In the original cluster, the keys outlasted the leap, the backup, a SIGTERM and a kill.
 
-**Cause.** Not found. `Restore.adapt` does not delete the row `Leaps`.
+**Cause,** read and not confirmed. `Restore.adapt` makes a checkpoint at the backup's time, which deletes the windows that ended before it.
+`Expiry.keptFrom` begins at `Long.MAX_VALUE`, and only a replay of the archive first calls `keepFrom(0)`.
 
-**Siblings.** We did not try three nodes, the archive or `--from-copy`.
+**Siblings.** Keys that a raised retention extended could go the same way. They held when the backup came about 6 s after their first expiry, perhaps because their window had not ended.
+We did not try three nodes, the archive or `--from-copy`.
 
 **Open.** `checks/finds/restore-forgets-clock-leap` shows it.
