@@ -52,6 +52,11 @@ final class Loss {
       return hasLostForGood() || hasGap() ? begins : to;
     }
 
+    /** Whether the marks say where to go on, so that the partition need not be read whole. */
+    boolean isMarked() {
+      return to > 0 && !hasGap();
+    }
+
     boolean allows(long start) {
       return !hasLostForGood() && first <= start && start <= safe();
     }
@@ -177,8 +182,9 @@ final class Loss {
     }
     Proof proof = prove(partition, tenure);
     boolean chosen = start == 0 || noted.equals(setTo(start, present));
+    boolean safe = chosen && proof.allows(start) && !mayCrossChange(proof);
     // From an offset that has left the topic, the consumer may jump to its end.
-    if (hasLeave() ? start < proof.first : !(chosen && proof.allows(start))) {
+    if (hasLeave() ? start < proof.first : !safe) {
       throw new Objection(
           "%s %s is at offset %d%s, and may lack records from offset %d on. %s"
               .formatted(
@@ -192,6 +198,10 @@ final class Loss {
     Replay replay = new Replay(proof.safe(), topics.end(partition));
     notes.partition(partition).write(present + REPLAYS + replay.from + " " + replay.to);
     return replay;
+  }
+
+  private boolean mayCrossChange(Proof proof) {
+    return config.hasUnplacedChange() && !proof.isMarked();
   }
 
   private Map<String, Mark> intact() throws ExecutionException, InterruptedException {
@@ -216,13 +226,25 @@ final class Loss {
     Map<String, Long> safe = new TreeMap<>();
     Map<String, Long> gaps = new TreeMap<>();
     Map<String, Long> gone = new TreeMap<>();
+    Map<String, Long> marked = new TreeMap<>();
+    boolean mayCross = false;
     for (String partition : partitions) {
       Proof proof = prove(Topics.partitionNamed(partition), tenure);
+      marked.put(partition, proof.to);
+      mayCross |= mayCrossChange(proof);
       if (proof.hasGap()) {
         gaps.put(partition, proof.to);
       } else {
         (proof.hasLostForGood() ? gone : safe).put(partition, proof.safe());
       }
+    }
+    if (mayCross) {
+      return ("The sink was changed before 0.7.0, at offsets that Skald does not know, and records"
+              + " from before that change would be applied twice. Stop the connector, and with PATCH"
+              + " /connectors/NAME/offsets set offsets that lie after the change and before the first"
+              + " lost record. Skald's marks end at %s, where 0 means that it has none. Only then"
+              + " set %s to %s")
+          .formatted(marked, SinkConfig.ALLOW_LOSS, leave());
     }
     StringBuilder advice =
         new StringBuilder(

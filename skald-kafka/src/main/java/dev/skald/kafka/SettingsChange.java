@@ -6,7 +6,9 @@ import dev.skald.model.wire.SinkMarks;
 import dev.skald.model.wire.SinkMarks.Mark;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
@@ -63,7 +65,7 @@ final class SettingsChange {
     if (differs && leave.equals(known.plus(changeFrom(last)))) {
       Map<String, Long> unfinished = tryToGrant(leave, known.size());
       if (!unfinished.isEmpty()) {
-        throw refusalAt(unfinished);
+        throw refusalAt(unfinished, known);
       }
       known = leave;
     } else if (wasLost(leave, known, last) && tryToGrant(leave, known.size()).isEmpty()) {
@@ -159,21 +161,23 @@ final class SettingsChange {
       return changes.size();
     }
     Map<String, Mark> settled = settled();
-    return (int) changes.all().stream().takeWhile(change -> isReached(change, settled)).count();
+    return (int)
+        changes.all().stream().takeWhile(change -> topicsBehind(change, settled).isEmpty()).count();
   }
 
-  private boolean isReached(Change change, Map<String, Mark> settled) {
+  /** The topics with records to apply again before the change, whichever this task reads. */
+  private Set<String> topicsBehind(Change change, Map<String, Mark> settled) {
+    Set<String> behind = new TreeSet<>();
     for (var each : change.ends().entrySet()) {
       TopicPartition partition = Topics.partitionNamed(each.getKey());
       Mark end = each.getValue();
       Mark mark = settled.getOrDefault(each.getKey(), new Mark(0, 0));
-      if (config.reads(partition)
-          && (mark.offset() < end.offset() || mark.time() < end.time())
+      if ((mark.offset() < end.offset() || mark.time() < end.time())
           && topics.offsetOf(partition, mark) < topics.offsetOf(partition, end)) {
-        return false;
+        behind.add(partition.topic());
       }
     }
-    return true;
+    return behind;
   }
 
   /** The operator gives the lost records to these settings, so the changes among them are void. */
@@ -195,13 +199,18 @@ final class SettingsChange {
     if (loss != null && (done < known.size() || !loss.isAnswered())) {
       String which =
           done < known.size()
-              ? "before change %d of %d".formatted(done + 1, known.size())
+              ? "before change %d of %d, and the sink must read %s for them"
+                  .formatted(done + 1, known.size(), topicsBehind(known.all().get(done), settled()))
               : "as Skald last knew it";
+      String stop =
+          config.hasUnplacedChange()
+              ? "The sink will not stop at a change that was made before 0.7.0."
+              : "The sink stops where you changed it.";
       return new Objection(
           ("%s The next ones belong to the settings that the sink had %s. Put those back, keep"
-                  + " the latest %s, and follow the status. The sink stops where you changed it."
+                  + " the latest %s, and follow the status. %s"
                   + " If these settings are to have all the records instead, %s")
-              .formatted(loss.news(), which, SinkConfig.ALLOW_CHANGE, loss.offerToTakeAll()));
+              .formatted(loss.news(), which, SinkConfig.ALLOW_CHANGE, stop, loss.offerToTakeAll()));
     }
     return new Objection(
         ("The sink's object, saga, handlers, converters or transforms have changed, so a record"
@@ -209,13 +218,17 @@ final class SettingsChange {
             .formatted(SinkConfig.ALLOW_CHANGE, known.plus(changeFrom(due)).text()));
   }
 
-  private static Objection refusalAt(Map<String, Long> unfinished) {
+  private static Objection refusalAt(Map<String, Long> unfinished, Changes known) {
+    String leave =
+        known.size() == 0
+            ? "no " + SinkConfig.ALLOW_CHANGE
+            : SinkConfig.ALLOW_CHANGE + " set to " + known.text();
     return new Objection(
         ("Under its earlier settings the sink applied some records and left earlier ones, so"
-                + " these settings would apply those again. Put the earlier settings back, with no"
-                + " %s, and run it until it has passed these offsets: %s. Then pause it, wait until"
+                + " these settings would apply those again. Put the earlier settings back, with"
+                + " %s and run it until it has passed these offsets: %s. Then pause it, wait until"
                 + " its offsets stand still, stop it, and make the change again")
-            .formatted(SinkConfig.ALLOW_CHANGE, unfinished));
+            .formatted(leave, unfinished));
   }
 
   /** The partitions in which records past the change have been applied, and where those end. */

@@ -222,6 +222,12 @@ final class SinkConfig extends ClusterConfig {
     return text.matches("\\p{XDigit}{" + DIGEST_DIGITS + "}");
   }
 
+  /** Before 0.7.0 a leave was {@code OLD:NEW}, and nothing noted the offsets of its change. */
+  boolean hasUnplacedChange() {
+    String[] parts = getString(ALLOW_CHANGE).split(":", -1);
+    return parts.length == 2 && isDigest(parts[0]) && isDigest(parts[1]);
+  }
+
   /** A sink keeps the marks of topics that it no longer reads. */
   boolean reads(TopicPartition partition) {
     String listed = Objects.toString(originals().get("topics"), "").strip();

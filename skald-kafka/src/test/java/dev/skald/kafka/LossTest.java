@@ -295,6 +295,78 @@ class LossTest extends Pipelines {
         .contains("are safe: {topic-0=1}", "Put those back");
   }
 
+  @Test
+  void settingsThatReadAnotherTopicWaitForTheLostRecordsOfTheOldOne() throws Exception {
+    String sink = restoredWith(new Mark(1, now));
+    noted(settings());
+    String leave = leave(changed(Changes.NONE, 2, PLAIN, REKEYED));
+    TopicPartition next = new TopicPartition("next", 0);
+    try (Pipeline early = start(settings(REKEYED, "topics=next", leave))) {
+      early.settled(Map.of(next, new OffsetAndMetadata(1)), Duration.ZERO);
+      assertThat(failure(early)).contains("Put those back", "must read [topic]");
+    }
+
+    setOffset(sink, 1);
+    assertThat(statusAt(appends(sink, 9, 0, 9).subList(1, 3), leave))
+        .contains("make that change again");
+    assertThat(tape(sink)).isEqualTo(new Tape(1, 0));
+    Pipeline again = start(settings(REKEYED, "topics=next", leave));
+    again.settled(Map.of(next, new OffsetAndMetadata(0)), Duration.ZERO);
+    eventually("its admission", () -> again.admits(next));
+  }
+
+  /** The leave for a change, as 0.6.0 gave it. */
+  private static String leaveWithNoOffsets() {
+    String old = new SinkConfig(settings(REKEYED)).digest();
+    return "skald.allow.change=" + old + ":" + new SinkConfig(settings()).digest();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void noOffsetIsSafeThatMayLieBeforeAChangeWithNoOffsets(int marked) throws Exception {
+    String sink = restoredWith(marked == 0 ? new Mark(0, 0) : new Mark(1, marked, now));
+    noted(settings());
+    setOffset(sink, 0);
+
+    String status = statusAt(appends(sink, 0), leaveWithNoOffsets());
+
+    assertThat(status).contains("changed before 0.7.0").doesNotContain("are safe");
+    assertThat(tape(sink).length()).isZero();
+    assertGoesOn(sink, 2, leaveWithNoOffsets(), "skald.allow.loss=" + lastWord(status));
+  }
+
+  @Test
+  void aRewindPassesOverRecordsFromBeforeAChangeWithNoOffsets() throws Exception {
+    String sink = settings().get("name");
+
+    replay(appends(sink, 0), leaveWithNoOffsets()); // The old settings applied it elsewhere.
+
+    OpenBug.expect(
+        "A change that was made before 0.7.0 has no floor",
+        () -> assertThat(tape(sink).length()).isZero(),
+        () -> assertThat(tape(sink).length()).isOne());
+  }
+
+  @Test
+  void aRefusedChangeAsksForTheLeaveOfTheEarlierOnes() throws Exception {
+    String sink = settings().get("name");
+    replay(appends(sink, 0));
+    reporter = (record, reason) -> deadLetter; // It is never written.
+    Map<String, String> changed = allowed(settings(REKEYED));
+    try (Pipeline failed = start(changed)) {
+      failed.add(record(1, now, sink + "bad", "{"));
+      failed.add(record(2, now, sink + "new", Tape.append(0)));
+      eventually(
+          "the later record",
+          () -> failed.awaitRoom(Duration.ZERO) && tape(sink + "new").length() == 1);
+    }
+
+    try (Pipeline refused = start(allowed(settings()))) {
+      assertThat(failure(refused))
+          .contains("skald.allow.change set to " + changed.get(SinkConfig.ALLOW_CHANGE));
+    }
+  }
+
   /** Those changes, and then one at that offset. */
   private Changes changed(Changes earlier, long offset, String from, String to) {
     SinkConfig old = new SinkConfig(settings(from));
