@@ -63,4 +63,5 @@ Below a floor, the task has Connect move the partition, which is public API. Con
 - A failed sink's change of handlers ends at its settled offset. If the records that it had applied beyond that are lost, the new handler gets them.
 - A task that *starts* with the old settings in the moment between a grant's fences and its note takes the fences back. The new tasks then fail. Closing that needs a compare-and-set across shards.
 - No fence stops a start that a connector of 0.6.0 sends, or that was sent before format 7.
+- A change that was made before 0.7.0 has no offsets, so it gives neither floor nor ceiling. [After a loss the sink asks for them](bugs/restore-repeats-sink-changed-on-0-6.md).
 - A change of handlers now leaves a floor like any other. So a rewind no longer applies records from before it that the sink had skipped.
