@@ -15,6 +15,8 @@ The known issues list the harm of a removed leave, but here the sink itself asks
 
 **Siblings,** read. A task that runs with fewer changes in its leave than the cluster has says nothing, though it could give the right value while the cluster still has it. Putting back a saved copy of the settings has the same effect.
 
-**Test.** `checks/finds/refused-change-drops-sinks-leave`.
+**Test.** `checks/finds/refused-change-drops-sinks-leave`, and `LossTest.aRefusedChangeAsksForTheLeaveOfTheEarlierOnes`.
 
-**Open.**
+**Fix.** The refusal gives the value that lists the changes that were granted. It asks for no leave only if there are none. Its words had been kept from the time when a leave named one change.
+
+**What remains.** A task still runs with a leave that lacks granted changes, as the known issues say.

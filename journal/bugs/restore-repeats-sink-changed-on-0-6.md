@@ -15,6 +15,14 @@ The sink still has the `skald.allow.change` of 0.6.0, which shows that there was
 
 **Siblings,** read. A plain rewind repeats those records too, and the manual no longer forbids it. If the backup is from before such a change, the status says that the old settings stop "where you changed it", but they have no ceiling.
 
-**Test.** `checks/finds/restore-repeats-sink-changed-on-0-6`.
+**Test.** `checks/finds/restore-repeats-sink-changed-on-0-6`, and `LossTest.noOffsetIsSafeThatMayLieBeforeAChangeWithNoOffsets`.
 
-**Open.**
+**Fix.** A leave of the old form shows that there was a change, but not where. While a sink has one, a partition goes on after a loss only by marks with no gap, or with the operator's leave.
+Otherwise the status calls no offset safe, and asks for one between the change and the first lost record. Nor does it promise that the old settings will stop at such a change.
+
+**Cost.** Such a sink needs `skald.allow.loss` after most losses. A record's path is unchanged.
+
+**Not chosen.** A floor could be set where the upgraded sink first runs. But a backup of 0.6.0 lacks it, and it would pass over records that were lost between that backup and the upgrade.
+
+**What remains.** Nothing stored the change's offsets, so a plain rewind still passes it. The manual forbids that again, and `LossTest` shows it as an open bug.
+A later change replaces the old leave, so a restore to before that later change gets no warning of the first.

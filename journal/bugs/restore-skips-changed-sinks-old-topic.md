@@ -15,6 +15,11 @@
 
 **Siblings,** read. A change of handler with a new topic takes the same path, and so does a topic that was dropped after the change. If only some topics were dropped, the status asks for the old settings, but not for their `topics`.
 
-**Test.** `checks/finds/restore-skips-changed-sinks-old-topic`.
+**Test.** `checks/finds/restore-skips-changed-sinks-old-topic`, and `LossTest.settingsThatReadAnotherTopicWaitForTheLostRecordsOfTheOldOne`.
 
-**Open.**
+**Fix.** A change is reached only when every partition that it names is, whatever the task reads. The status names the topics that the old settings must read.
+A topic that has been deleted is empty, so it holds nothing up. The mistake was to ask a question about the sink of one task's settings.
+
+**Cost.** After a loss, a task may ask Kafka about a topic that it no longer reads, and fails if it has no right to. A record's path is unchanged.
+
+**What remains,** read and not run. The leave that gives all the lost records to the present settings reaches only the topics that those read.
