@@ -141,6 +141,18 @@ final class Loss {
     return !partitions.isEmpty();
   }
 
+  /** Whether a partition that the sink reads has yet to pass the records that may be lost. */
+  boolean isReplaying() throws ExecutionException, InterruptedException {
+    for (var each : intact().entrySet()) {
+      TopicPartition partition = Topics.partitionNamed(each.getKey());
+      Replay replay = config.reads(partition) ? replayIn(noteOf(partition), present) : null;
+      if (replay != null && each.getValue().offset() < replay.to) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isAnswered() throws ExecutionException, InterruptedException {
     return hasLeave() || takesAll() || isRewound();
   }

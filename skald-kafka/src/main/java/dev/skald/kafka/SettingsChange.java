@@ -196,12 +196,12 @@ final class SettingsChange {
 
   private Objection objectionTo(Changes known, int done, String due)
       throws ExecutionException, InterruptedException {
-    if (loss != null && (done < known.size() || !loss.isAnswered())) {
+    if (loss != null && (done < known.size() || !loss.isAnswered() || isPassedOver(loss, known))) {
       String which =
           done < known.size()
               ? "before change %d of %d, and the sink must read %s for them"
                   .formatted(done + 1, known.size(), topicsBehind(known.all().get(done), settled()))
-              : "as Skald last knew it";
+              : known.size() > 0 ? "after its last change" : "as Skald last knew it";
       String stop =
           config.hasUnplacedChange()
               ? "The sink will not stop at a change that was made before 0.7.0."
@@ -216,6 +216,14 @@ final class SettingsChange {
         ("The sink's object, saga, handlers, converters or transforms have changed, so a record"
                 + " that is read again could be applied again. If the change is meant, set %s to %s")
             .formatted(SinkConfig.ALLOW_CHANGE, known.plus(changeFrom(due)).text()));
+  }
+
+  /** A replay passes over settings that had no records. To put them in is no new change. */
+  private boolean isPassedOver(Loss found, Changes known)
+      throws ExecutionException, InterruptedException {
+    return known.all().stream().anyMatch(change -> change.from().equals(config.digest()))
+        && !found.takesAll()
+        && found.isReplaying();
   }
 
   private static Objection refusalAt(Map<String, Long> unfinished, Changes known) {

@@ -315,6 +315,25 @@ class LossTest extends Pipelines {
     eventually("its admission", () -> again.admits(next));
   }
 
+  @Test
+  void settingsThatNeverHadARecordAreOfferedNoneInAReplay() throws Exception {
+    String sink = restoredWith(new Mark(1, now));
+    noted(settings());
+    String leave = leave(changed(changed(Changes.NONE, 2, PLAIN, REKEYED), 2, REKEYED, PLAIN));
+    List<SinkRecord> records = appends(sink, 9, 0, 1);
+    topics.end = 3;
+    setOffset(sink, 1);
+    assertThat(statusAt(records.subList(1, 3), leave)).contains("make that change again");
+
+    assertThat(statusAt(records.subList(2, 3), REKEYED, leave))
+        .contains("after its last change", "Put those back");
+
+    assertThat(replay(records, settings(leave))).isEmpty();
+    keepMarks(sink, 3);
+    assertThat(statusAt(records, REKEYED, leave)).contains("If the change is meant");
+    assertThat(tape(sink)).isEqualTo(new Tape(2, 0));
+  }
+
   /** The leave for a change, as 0.6.0 gave it. */
   private static String leaveWithNoOffsets() {
     String old = new SinkConfig(settings(REKEYED)).digest();
