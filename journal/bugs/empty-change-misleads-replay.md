@@ -15,6 +15,10 @@
 
 **Siblings,** read. Any wrong settings get that offer during the last stretch of a replay.
 
-**Test.** `checks/finds/empty-change-misleads-replay`.
+**Test.** `checks/finds/empty-change-misleads-replay`, and `LossTest.settingsThatNeverHadARecordAreOfferedNoneInAReplay`.
 
-**Open.**
+**Fix.** Until the marks have passed the records that may be lost, settings that the list already names are offered no new change. The status asks for those from after the last change.
+
+**Cost.** To go back to earlier settings on purpose during a replay, the operator first gives the leave that the status offers. A record's path is unchanged.
+
+**What remains,** read and not run. Settings that the sink never had are still offered a change during the last stretch, since no status asks for those.
