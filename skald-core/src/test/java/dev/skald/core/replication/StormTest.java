@@ -1,8 +1,10 @@
 package dev.skald.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.skald.testsupport.Cases;
+import dev.skald.testsupport.OpenBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,16 @@ class StormTest {
     assertThat(totals.stream().mapToLong(total -> total[1]).sum())
         .as("snapshots installed")
         .isGreaterThan(seeds / 4);
+  }
+
+  @Test
+  void aLateProbeShouldNotTurnAFollowerFromItsLeader() {
+    Throwable failure = catchThrowable(() -> Storm.run(3, 77_001_150, true));
+
+    OpenBug.expect(
+        "a follower with a stale proof takes its leader's late probe for a resignation",
+        () -> assertThat(failure).isNull(),
+        () -> assertThat(failure).hasMessageContaining("not so after"));
   }
 
   @Test
