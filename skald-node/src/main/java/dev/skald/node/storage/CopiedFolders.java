@@ -224,6 +224,7 @@ public final class CopiedFolders implements AutoCloseable {
     public Store store(int shard) {
       try {
         RocksStore store = storage.openStore(shard, loop);
+        store.keepFrom(0); // Only a running node knows which keys have had their retention.
         if (!stores.contains(store)) {
           storage.scrubber.verify(store);
           stores.add(store);

@@ -57,6 +57,7 @@ public final class RestoredFolder implements AutoCloseable {
   public void add(int shard, List<Store.Part> parts, Parts files, Adapter adapter)
       throws IOException {
     Store store = storage.openStore(shard, Runnable::run);
+    store.keepFrom(0); // Only a running node knows which keys have had their retention.
     Store.Import arriving = store.beginImport(parts);
     for (int i = 0; i < parts.size(); i++) {
       int part = i;
