@@ -315,6 +315,36 @@ class ClockStepsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void orAReplicaWasPausedLongBeforeTheLeap(int leaps) {
+    begin(3);
+    Node absent = nodes.get(1);
+    absent.pause();
+    for (int leap = 1; leap <= leaps; leap++) {
+      time.skip(RETENTION / 2);
+      time.runFor(5000);
+      deposit("pay-" + leap);
+      long error = 2 * DAY * leap;
+      nodes.forEach(node -> node.setClockError(error));
+      time.runFor(5000);
+    }
+    absent.resume();
+    time.runFor(40_000);
+    time.skip(RETENTION - 600_000);
+    time.runFor(40_000);
+    nodes.removeFirst().crash();
+    time.runFor(10_000);
+    assertThat(cluster.leaders().get(0).leader()).isEqualTo(absent.index());
+    deposit("pay-" + leaps);
+    assertThat(wallet().deposits).isEqualTo(leaps);
+
+    time.skip(600_000);
+    time.runFor(40_000);
+    deposit("pay-" + leaps);
+    assertThat(wallet().deposits).isEqualTo(leaps + 1);
+  }
+
   @Test
   void orTheClocksLeapWhileNoNodeRuns() {
     begin(3);

@@ -15,7 +15,13 @@ public final class SteadyTime {
   private static final int MOST = 32;
 
   /** Up to {@code until}, the time was at least so far ahead of the monotonic clock. */
-  private record Lead(long millis, long until) {}
+  private record Lead(long millis, long until) {
+    /** Whether it holds the time back as far and as long, but for what late readings explain. */
+    boolean covers(Lead other) {
+      return millis < other.millis + GRAIN_MILLIS
+          && until + ShardTime.HELD_BACK_MILLIS >= other.until;
+    }
+  }
 
   /** Each is greater and later than the one before, so the first holds the time back most. */
   private final ArrayDeque<Lead> leads = new ArrayDeque<>();
@@ -57,8 +63,23 @@ public final class SteadyTime {
     note(passed, at);
     long current = leads.getLast().millis;
     for (Leaps.Leap leap : leaps.all().reversed()) {
-      if (current - leap.lag() + GRAIN_MILLIS <= leads.getFirst().millis) {
-        leads.addFirst(new Lead(current - leap.lag(), leap.time() - current));
+      Lead lead = new Lead(current - leap.lag(), leap.time() - current);
+      if (lead.millis + GRAIN_MILLIS <= leads.getFirst().millis) {
+        leads.addFirst(lead);
+      } else if (leads.stream().noneMatch(own -> own.covers(lead))) {
+        insert(lead);
+      }
+    }
+  }
+
+  /** A replica that was absent dates a leap by its last note before it, which is too early. */
+  private void insert(Lead lead) {
+    List<Lead> greater = leads.stream().filter(own -> own.millis > lead.millis).toList();
+    leads.removeAll(greater);
+    leads.add(lead);
+    for (Lead own : greater) {
+      if (own.until > lead.until || own.equals(greater.getLast())) {
+        leads.add(own);
       }
     }
   }
