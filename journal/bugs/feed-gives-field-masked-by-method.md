@@ -14,4 +14,8 @@
 
 **Siblings** (shown by calling `StateReader`, and not on a node). `@JsonGetter("pin")` leaks in the same way. So does `WRITE_ONLY` on a parameter of a static `@JsonCreator`. Where the whole record was lacked, the masking method and the creator leaked nothing.
 
-**Open.**
+**Fix.** `DisplacedFields` asks Jackson which members it writes. A component that is not among them is not bare, unless it hides itself, which the older rules judge. If Jackson can't describe the record, none is bare. Distrusting every record with an annotated method was rejected, since one computed property would drop all its fields from the feed. The siblings were not run again.
+
+**Cost.** One introspection for each record class. What an earlier build has already recorded as shown is not corrected.
+
+**Test.** `LackedFieldsTest.soDoesOneThatAMethodOfAnotherNameMasked`. The script now passes.

@@ -176,6 +176,36 @@ class LackedFieldsTest {
         .doesNotContain("9137");
   }
 
+  record Starred(String name, Optional<String> pin) {
+    @JsonProperty("pin")
+    public String maskedPin() {
+      return "****";
+    }
+
+    @Exposed
+    record Join() implements Event<Starred> {
+      @Override
+      public Starred apply(Starred old, Turn<Starred> turn) {
+        return new Starred("Ada", Optional.of("9137"));
+      }
+    }
+  }
+
+  record SeenPin(String name, Optional<String> pin) {}
+
+  @Test
+  void soDoesOneThatAMethodOfAnotherNameMasked() throws Refusal {
+    App old = shop(new Name(""));
+    Sim sim = Sim.of(old);
+    sim.upgrade(shop(new Starred("", Optional.empty())));
+    var customers = sim.follow(Starred.class);
+    sim.send(new Starred.Join(), "ada");
+    sim.forceDeploy(old).finish();
+
+    assertThat(customers.as(SeenPin.class).poll().getFirst().state())
+        .contains(new SeenPin("Ada", Optional.empty()));
+  }
+
   record Name(String name) {}
 
   record Phone(String name, String phone) {}

@@ -173,6 +173,7 @@ public final class ShownFields {
             .filter(made -> made.getParameterCount() == record.getRecordComponents().length)
             .map(made -> made.getParameters()[field.index()]);
     return PlainAccessors.returnsField(record, name)
+        && !DisplacedFields.of(record).contains(name)
         && allows(record, Stream.concat(members, parameters), rule);
   }
 
