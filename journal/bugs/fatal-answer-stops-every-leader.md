@@ -16,4 +16,8 @@ That commit clears the deaths in `read`. With `SoundWork` it also clears those t
 
 **Siblings** (read). A saga's fallback, its next stage and its result share `Planner.stageOf`. But the fallback commits only once, so that should cost one more death at most.
 
-**Open.**
+**Fix.** The code that concludes an attempt has an input of its own, so only a committed reading of the answer clears its deaths. `prepare` checks that fingerprint's wait too, so the call is put off before it is sent again, and uses up no attempt. An action's continuations already had their own fingerprint. The sagas' sibling is unchanged, and was not run.
+
+**Cost.** One more checksum and fingerprint for each attempt, which was not timed. If deaths are reported between an attempt's start and its answer, that attempt fails and the call stays in doubt until it is repeated.
+
+**Test.** `FatalWorkTest.soIsOneThatEndsItsProcessAsItReadsItsAnswer`. The script now passes, with two deaths.

@@ -7,6 +7,8 @@ import dev.skald.api.App;
 import dev.skald.api.Attempt;
 import dev.skald.api.Event;
 import dev.skald.api.Exposed;
+import dev.skald.api.Http;
+import dev.skald.api.HttpAction;
 import dev.skald.api.Retry;
 import dev.skald.api.Service;
 import dev.skald.api.Turn;
@@ -21,6 +23,7 @@ import dev.skald.testkit.cluster.Hang;
 import dev.skald.testkit.cluster.Layout;
 import dev.skald.testkit.cluster.Node;
 import dev.skald.testsupport.OpenBug;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +53,15 @@ class FatalWorkTest {
       @Override
       public Album apply(Album album, Turn<Album> turn) {
         turn.call(new Printer.Send());
+        return album;
+      }
+    }
+
+    @Exposed
+    public record Proof() implements Event<Album> {
+      @Override
+      public Album apply(Album album, Turn<Album> turn) {
+        turn.call(new Printer.Scan());
         return album;
       }
     }
@@ -93,6 +105,19 @@ class FatalWorkTest {
           onRender.run();
         }
         return "glued";
+      }
+    }
+
+    public record Scan() implements HttpAction<Printer, String> {
+      @Override
+      public Http.Request request(Printer printer, Attempt attempt) {
+        return Http.post(URI.create("http://printer.test/scan"), this);
+      }
+
+      @Override
+      public String read(Http.Response answer) {
+        onRender.run();
+        return "scanned";
       }
     }
 
@@ -391,6 +416,28 @@ class FatalWorkTest {
   void anActionWhoseLaterContinuationEndsItsProcessIsPutOffToo() {
     deathsLeft = Integer.MAX_VALUE;
     call(new Album.Bind(false), "bind");
+
+    cluster.time().runFor(420_000);
+
+    assertThat(deaths).isBetween(1, 9);
+    assertThat(stalled("reason").getFirst()).contains("process has ended");
+
+    deathsLeft = 0;
+    cluster.ask(cluster.node(0), new Request.Retry(new Address("album", "a")));
+    cluster.time().runFor(2000);
+    assertThat(returns).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 3000, 8000})
+  void soIsOneThatEndsItsProcessAsItReadsItsAnswer(int millisToRestart) {
+    cluster
+        .outside()
+        .serve(
+            "printer.test", request -> CompletableFuture.completedStage(FakeResponse.status(200)));
+    restartMillis = millisToRestart;
+    deathsLeft = Integer.MAX_VALUE;
+    call(new Album.Proof(), "proof");
 
     cluster.time().runFor(420_000);
 

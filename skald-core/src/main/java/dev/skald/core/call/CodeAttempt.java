@@ -248,7 +248,7 @@ final class CodeAttempt extends InFlightCall {
     awaitTurn(
         () -> {
           try {
-            hear(() -> requireNonNull(sequel).run(continuations));
+            hear(input, () -> requireNonNull(sequel).run(continuations));
           } catch (Failure failure) {
             end(failure);
           }

@@ -69,12 +69,14 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
   /** Its place in its leader's list. */
   int index;
 
-  /**
-   * Tells its code's runs from others. Those that follow an answer share it with {@link #prepare},
-   * whose commit clears them. So they are not made to wait, which would fail an attempt that has
-   * already had its effect.
-   */
+  /** Tells its code's runs from others. */
   final byte[] input;
+
+  /**
+   * The same for {@link #conclude}, whose deaths the commit of {@link #prepare} must not clear. The
+   * attempt waits for those before it begins, so as not to fail once it has had its effect.
+   */
+  private final byte[] answerInput;
 
   /** The call's state before this attempt. */
   final CallState before;
@@ -129,6 +131,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     input =
         UserCode.inputOf(
             code.undoes() ? "undo of " + code.name() : code.name(), code.body(), call.result());
+    answerInput = UserCode.inputOf("answer", input);
     markedAt = now;
     keyEndsAt = now + keyMillisLeft;
     policy = calls.usualPolicy();
@@ -239,6 +242,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
   /** Runs the part of the action that has no effects. A failure is kept until the launch. */
   void prepare() {
     try {
+      home.context.user.checkWait(call.owner(), answerInput);
       home.context.user.runFirmly(call.owner(), input, this::decode);
     } catch (Failure failure) {
       error = failure;
@@ -401,7 +405,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
     Throwable objection = objection();
     Throwable cause = objection != null ? objection : Ending.unwrap(error);
     try {
-      return cause != null ? failure(cause) : hear(this::conclude);
+      return cause != null ? failure(cause) : hear(answerInput, this::conclude);
     } catch (Failure failure) {
       return failure(failure);
     }
@@ -411,7 +415,7 @@ abstract sealed class InFlightCall permits HttpAttempt, CodeAttempt, PassedAttem
    * Runs the code that takes in an answer. A quarantine for the owner's other code does not bar
    * that, or the answer would be lost.
    */
-  final <T> T hear(UserCode.Code<T> reading) throws Failure {
+  final <T> T hear(byte[] input, UserCode.Code<T> reading) throws Failure {
     UserCode user = home.context.user;
     inItsCode = true;
     try {

@@ -192,6 +192,12 @@ public final class UserCode {
     }
   }
 
+  /** Fails if a {@link #finish} with that input would be put off now. */
+  public void checkWait(Address owner, byte[] input) throws Failure {
+    CodeName name = new CodeName(owner.type(), "");
+    checkWait(owner, name, fatalWork.fingerprint(owner, name, input));
+  }
+
   private void checkWait(Address owner, CodeName name, long work) throws Failure {
     Suspects suspects = fatalWork.suspects;
     if (!suspects.contains(work) || waived.contains(owner)) {
