@@ -137,6 +137,12 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A timer's stand-in was still stored if an `Async` stage or another future joined it](async-stage-hides-stand-in.md)
 - [An action's timer gave a stand-in result, which was stored](timer-gives-stand-in-result.md)
 - [An answer in Brotli stalled a call that had asked for no coding](unasked-coding-stalls-call.md)
+- [A timer's stand-in is still stored if the charge is marked `harmless`, or races a look-up](harmless-charge-takes-stand-in.md)
+- [Blocking code in an inherited helper needs no account](inherited-blocking-needs-no-account.md)
+- [An action's own future hid a timer, or stalled a sound chain](own-future-hides-timer.md)
+- [An action's second run charges a spare card](second-run-charges-spare-card.md)
+- [An action's second run replaces a sound result](second-run-replaces-sound-result.md)
+- [A service with no account or no key lifetime was deployed](undeclared-service-starts.md)
 
 ## Limits and pacing
 
@@ -173,6 +179,11 @@ before any fix. Each is named for its check in `checks/finds`.
 - [One service's stall undoes sagas at the next, which is sound](stalled-service-undoes-sound-sagas.md)
 - [A node's death late in a provider's outage swamps it as it heals](death-in-outage-swamps-provider.md)
 - [A rush after a lull is refused](rush-after-lull-is-refused.md)
+- [A step's last back-off used up its saga's time](back-off-outlasts-deadline.md)
+- [A shard that had moved away passed for a burst](departed-shard-passes-for-burst.md)
+- [Optional reads that hang still get sales refused under a limit in flight](hung-reads-take-all-permits.md)
+- [Optional reads with a longer time limit still get sales refused](patient-reads-take-all-permits.md)
+- [A window lost a place after it wrote off its calls](written-off-window-leaks.md)
 
 ## Values
 
@@ -289,6 +300,7 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A setting that changed an initial state changed stored states](setting-changes-stored-states.md)
 - [A setting that empties part of an initial state changes stored states](setting-drops-first-values.md)
 - [After a setting had changed, an upgrade was refused for stating the true default](setting-refuses-true-default.md)
+- [A setting filled a stored state's empty field](setting-fills-empty-field.md)
 
 ## Sagas and deploys
 
@@ -391,6 +403,9 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A narrowed window of children gets its saga undone](narrow-window-undoes-tree.md)
 - [A wide tree gets other sagas' starts refused](wide-tree-shuts-out-others.md)
 - [Undoing a wide saga is quadratic](wide-undo-is-quadratic.md)
+- [A roll undoes a waiting saga once an old node leads it](roll-undoes-saga-on-old-leader.md)
+- [A rollback waits for sagas whose next step has a filled field](rollback-waits-for-filled-field.md)
+- [A rollback never outlasts the sagas that wait for a new action](rollback-waits-for-new-action.md)
 
 ## Schedules and time
 
@@ -442,6 +457,12 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A suspension of under a second still fails seeds](short-suspension-fails-seeds.md)
 - [A recovery holds a schedule back, and so refuses the repeats that need it](held-schedule-refuses-repeats.md)
 - [A hold expired while a recovery kept its saga waiting](schedule-undoes-held-saga.md)
+- [A replica that was paused before a leap of the clocks forgets keys early](absent-replica-forgets-clock-leap.md)
+- [Removing a deleted object's schedule took its successor's off the list](deleted-schedule-unlists-successor.md)
+- [A date from a time of doubt puts `turn.now()` two seconds ahead](doubted-date-puts-time-ahead.md)
+- [A signal that passes a deletion can still call it off, through the state](passing-signal-calls-deletion-off.md)
+- [A restart or a split forgot that the clocks had leapt](restart-forgets-clock-leap.md)
+- [Behind a waiting deletion, a signal passes an earlier cancel whose handler is paused](signal-passes-paused-cancel.md)
 
 ## Backups
 
@@ -496,6 +517,11 @@ before any fix. Each is named for its check in `checks/finds`.
 - [One slow clock makes the console show a dead archive as current](slow-clock-hides-archive-lag.md)
 - [In the roll from 0.6.0, a slow clock reorders a restored second](slow-clock-reorders-archive-in-roll.md)
 - [A leader's plain crash makes a second of the archive unrestorable](leader-crash-withholds-second.md)
+- [A backup deleted unneeded files one at a time](backup-prunes-one-file-at-a-time.md)
+- [Every node of a restore listed the whole archive](every-node-lists-whole-archive.md)
+- [A folder backup could not be encrypted](folder-backup-is-plain.md)
+- [A clock that was fast for seconds stops a shard's time-outs](mended-clock-stops-time-outs.md)
+- [The restorable time did not notice objects that the bucket had lost](restorable-time-ignores-lost-objects.md)
 
 ## Restores
 
@@ -582,6 +608,10 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A restore to the stated second goes back a whole backup](stated-second-precedes-its-backup.md)
 - [A short suspension reordered a restored second](suspension-reorders-restored-second.md)
 - [`assume-lost` took a node that had just started for silent](assume-lost-misses-started-node.md)
+- [A held expiry has another object refuse a completed purchase](held-expiry-refuses-elsewhere.md)
+- [A held expiry gives a sold seat to a buyer who was refused](held-seat-goes-to-refused-buyer.md)
+- [A restore forgets that the clock had leapt](restore-forgets-clock-leap.md)
+- [A restore took a build whose `@Added` had changed](restore-takes-changed-default.md)
 
 ## Repeats and order
 
@@ -722,6 +752,15 @@ before any fix. Each is named for its check in `checks/finds`.
 - [After a restore, a sink's replay runs past the second of two changes](replay-passes-second-sink-change.md)
 - [The status's way to give a sink's new settings "all the records" skips the lost ones](sink-status-advice-skips-lost-records.md)
 - [A worker's result is refused if two of its record's own fields are spelt alike](like-named-fields-stall-step.md)
+- [After two changes with no record between them, a replay's status gives records to the wrong settings](empty-change-misleads-replay.md)
+- [A forged answer settled a worker's step](forged-worker-answer.md)
+- [A worker that wakes after a sink's change applies its records a second time](frozen-worker-outlasts-sink-change.md)
+- [After `assume-lost`, records from before a change of handler return under the new one](partial-loss-gives-records-to-new-handler.md)
+- [After `assume-lost`, a changed sink's status has records applied under both settings](partial-loss-repeats-changed-sink.md)
+- [A refused change tells the operator to remove the list of a sink's earlier changes](refused-change-drops-sinks-leave.md)
+- [A replay up to a change of converter makes dead letters of sound records, or never ends](replay-makes-false-dead-letters.md)
+- [After a restore, the status sends a sink back past a change that was made on 0.6.0](restore-repeats-sink-changed-on-0-6.md)
+- [After a restore, a sink that was moved to a new topic and new settings skips the old topic's lost records](restore-skips-changed-sinks-old-topic.md)
 
 ## Webhooks
 
@@ -759,6 +798,7 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A resent webhook completed a sale whose payment was in a wallet](resent-webhook-pays-twice.md)
 - [The Stripe recipes polled an answer that can't change](stripe-recipe-never-leaves-processing.md)
 - [After the upgrade, a payment that completed a sale is credited to the wallet too](upgrade-credits-entered-payment.md)
+- [A webhook's event with no id counted twice](event-with-no-id-counts-twice.md)
 
 ## Listings and the feed
 
@@ -797,6 +837,14 @@ before any fix. Each is named for its check in `checks/finds`.
 - [An index on `stalled` left out sagas that wait for an operator](stalled-index-omits-held-sagas.md)
 - [A browser's stream got a bare 429](stream-gets-bare-429.md)
 - [After a rollback, the feed gives a field that its holder had hidden](feed-shows-masked-part.md)
+- [After a rollback, the feed leaves out plain fields in trees and in some maps](feed-drops-nested-fields.md)
+- [After a rollback, the feed gives a field that a method of another name had masked](feed-gives-field-masked-by-method.md)
+- [After a rollback, the feed gives a field in its stored form](feed-gives-stored-form.md)
+- [After a rollback, the feed left out shown parts and gave masked fields](feed-misjudges-lacked-fields.md)
+- [After a rollback, the feed gives a month by its name](feed-respells-month.md)
+- [After a rollback, the feed gives a set's members each other's fields](feed-swaps-fields-of-set.md)
+- [Renaming a saga's input, and then retiring its plan, shut an index](renamed-input-shuts-index.md)
+- [A watch did not say that turns had been lost](watch-hides-lost-turns.md)
 
 ## Tokens and certificates
 
@@ -849,6 +897,8 @@ before any fix. Each is named for its check in `checks/finds`.
 - [After a cut of the retention, one expired entry hid a journal's older ones](retention-cut-hides-old-journal.md)
 - [After a cut of the retention, a purge misses the copy that a split has left](split-copy-outlives-purge-after-cut.md)
 - [The metric of erasure passes turns that kept a field which was removed under 0.6.0](old-removal-passes-for-erased.md)
+- [After two rollbacks, the feed gives a hidden field of a recursive record](feed-leaks-deep-hidden-field.md)
+- [A forced deploy makes the metric of erasure forget a removed field](forced-deploy-forgets-hidden-field.md)
 
 ## Halts and memory
 
@@ -892,6 +942,9 @@ before any fix. Each is named for its check in `checks/finds`.
 - [Unread events took the room of all requests](sleeping-watchers-refuse-all-calls.md)
 - [Schedules that wait for a slow handler keep their events in the heap](waiting-bodies-fill-the-heap.md)
 - [Clients that only waited took every connection](waiting-clients-shut-out-health.md)
+- [An answer that ends the process stops one leader after another](fatal-answer-stops-every-leader.md)
+- [Two kills put a sound step off, and its sagas are undone](kills-put-off-sound-step.md)
+- [After one kill in a sound step, the next leader's death undoes new sagas](one-cut-step-undoes-later-sagas.md)
 
 ## Stalls
 
@@ -991,6 +1044,19 @@ before any fix. Each is named for its check in `checks/finds`.
 - [A busy neighbour starves compaction](busy-neighbour-starves-compaction.md)
 - [A costly handler gets sound hosts rested](costly-handler-rests-sound-hosts.md)
 - [Beside a zone of one node, no shard could split](small-zone-forbids-splits.md)
+- [A late probe turns a follower away from its leader](late-probe-turns-follower-away.md)
+- [One death during a move stopped the shard](move-announced-on-dead-holder.md)
+- [A replica forgot that a member was left out, and its shard waited for good](proof-of-exclusion-forgotten.md)
+- [Work that was put off did not see the time that a simulation skips](put-off-work-ignores-skipped-time.md)
+- [A leaderless shard's refusals blamed a disk that had been mended](refusal-blames-mended-disk.md)
+- [A step that waited for a deploy timed out if one build had no limit for it](removed-limit-undoes-waiting-step.md)
+- [Restarts kept a split's upper half waiting](restarts-renew-wait-for-split.md)
+- [A follower caught up at one entry for each read](short-reads-slow-catch-up.md)
+- [A split cut off slow attempts, so their declines stalled](slow-declines-stall-in-split.md)
+- [Beside two slow disks, a shard is handed over and given up without end](slow-leader-yields-without-end.md)
+- [One slow disk makes a takeover last over 3 s](slow-voter-lengthens-takeover.md)
+- [A dead node's scheme, and a warning with no reason](small-leads-of-the-roll.md)
+- [A stalled disk cost a takeover more than the stall](stalled-disk-lengthens-takeover.md)
 
 ## Commands and the console
 
