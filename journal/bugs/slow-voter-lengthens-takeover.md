@@ -15,15 +15,15 @@ The earlier fix times an election from the sync of the candidate's own vote, whi
 
 **Siblings.** With two disks at 0.45 s, a takeover kept writes waiting for 6.3 to 9.0 s, when a write otherwise took up to 1.8 s.
 
-**A partial fix.** A candidate keeps its term's votes until it leads, follows or sees a later term, also while it asks for pre-votes again.
+**A partial fix, which was undone** (32fb41e16). A candidate keeps its term's votes until it leads, follows or sees a later term, also while it asks for pre-votes again.
 This is safe, since a pre-vote changes neither its vote nor its log: to Raft's rules it is a candidate whose timer has yet to fire. No message changes.
 
 **That alone failed the unit test.** The voter released its vote together with its grants of the later pre-votes. The test's network reorders, so a grant came first, and the candidate left the term that it had just won.
 A voter now refuses a pre-vote from the candidate for which its vote is still being synced.
 
-**Cost.** None on a commit's path.
+**Why it went.** With it, `SlowHostTest.nothingMovesWhenAllAreSlowOrWhenOnePausesNowAndThen` failed in six runs of six, with its seed shifted in five: a node was judged slow when all disks were. Without it, all six passed. We did not trace that.
 
-**Tests.** `ElectionTest.aVoteCountsThoughItsElectionHasTimedOut`, on three and five copies, and `checks/finds/slow-voter-lengthens-takeover`.
+**Test.** `checks/finds/slow-voter-lengthens-takeover` is expected to fail.
 
-**Open.** Reads now fail for 2.8 s, in two runs of two. By reading, the takeover still waits for the slow disk at each step: the pre-vote's answer, the new term, the vote and the opening entry. Each may first wait for a sync in progress.
+**Open.** Even with that fix, reads failed for 2.8 s, in two runs of two. By reading, the takeover still waits for the slow disk at each step: the pre-vote's answer, the new term, the vote and the opening entry. Each may first wait for a sync in progress.
 Writing the term and the vote at once, and answering a pre-vote without waiting for the disk, would save some of that. We tried neither.

@@ -24,7 +24,7 @@
 
 **A wrong first version** counted only the followers that the leader hears. A leader with a stalled disk and one cut link then stayed for 5 s, though the other two could have gone on. A follower that answers another now counts too.
 
-**Later changes** [count a vote that comes late](slow-voter-lengthens-takeover.md), and [keep a leader beside other slow disks](slow-leader-yields-without-end.md).
+**Not tried again:** counting a vote that comes after its election has timed out. It would save two syncs, which is most of the 219 ms.
 
 **Cost.** None on a commit's path. Nothing was timed on real disks, which we can't stall at will.
 

@@ -45,14 +45,8 @@ final class Raft {
   private final LastBatchWitness witness;
   private Role role = UNATTACHED;
 
-  /** The peers that have granted its present pre-vote. */
-  private final Set<Integer> preVoters = new HashSet<>();
-
-  /** The peers that have voted for it since it last stood. */
+  /** The peers that have granted what it asks in its present role. */
   private final Set<Integer> voters = new HashSet<>();
-
-  /** The term that it last stood in, until it leads or follows, or else 0. */
-  private int standingTerm;
 
   /** Its latest spell as a follower, which may be the present one. */
   private @Nullable FollowerState followed;
@@ -293,9 +287,7 @@ final class Raft {
     int vote = context.log.vote();
     boolean upToDate = request.last().compareTo(log.last()) >= 0;
     boolean free = request.term() > term() || vote == Log.NO_VOTE || vote == from;
-    // A grant that overtook the vote would have the candidate give up the term that it has won.
-    boolean voteOnItsWay = request.preVote() && voteMark != 0 && vote == from;
-    boolean granted = considered && upToDate && free && !voteOnItsWay && !winsTie(from, request);
+    boolean granted = considered && upToDate && free && !winsTie(from, request);
     if (granted && request.preVote()) {
       if (timer.grantedPreVote(request.term()) && role == PRE_CANDIDATE && mayTie()) {
         becomeUnattached(term());
@@ -331,22 +323,19 @@ final class Raft {
         becomeUnattached(vote.term());
       }
     } else if (mayLead() && log.inSync.counts(from)) {
-      if (vote.preVote()) {
-        if (role == PRE_CANDIDATE && vote.term() == term() + 1 && tally(preVoters, from)) {
-          becomeCandidate(true);
-        }
-      } else if (standingTerm == term() && vote.term() == term() && tally(voters, from)) {
-        // Its election may have timed out, but a pre-vote changes neither its vote nor its log.
+      if (role == PRE_CANDIDATE && vote.preVote() && vote.term() == term() + 1 && tally(from)) {
+        becomeCandidate(true);
+      } else if (role == CANDIDATE && !vote.preVote() && vote.term() == term() && tally(from)) {
         becomeLeader();
       }
     }
   }
 
   /** Counts a grant, and says whether it now has a quorum. */
-  private boolean tally(Set<Integer> grants, int voter) {
-    grants.add(voter);
-    grants.removeIf(each -> !log.inSync.counts(each));
-    return grants.size() + 1 >= context.spec.quorum();
+  private boolean tally(int voter) {
+    voters.add(voter);
+    voters.removeIf(each -> !log.inSync.counts(each));
+    return voters.size() + 1 >= context.spec.quorum();
   }
 
   void onTimeoutNow(int from, TimeoutNow request) {
@@ -400,17 +389,13 @@ final class Raft {
   }
 
   void close() {
-    standingTerm = 0;
     become(UNATTACHED);
   }
 
   private void become(Role next) {
     Role last = role;
     role = last.become(next);
-    preVoters.clear();
-    if (!(next instanceof Role.Leaderless)) {
-      standingTerm = 0;
-    }
+    voters.clear();
     if (last instanceof LeaderState leading) {
       leading.close();
     }
@@ -456,8 +441,6 @@ final class Raft {
   private void becomeCandidate(boolean sticky) {
     become(CANDIDATE);
     vote(term() + 1, context.node);
-    standingTerm = term();
-    voters.clear();
     askForVotes(new RequestVote(term(), log.last(), false, sticky));
   }
 

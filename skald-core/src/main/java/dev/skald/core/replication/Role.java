@@ -29,8 +29,7 @@ sealed interface Role permits Role.Leaderless, FollowerState, LeaderState {
           // A follower skips the trial when its leader hands over to it.
           case Leaderless.CANDIDATE ->
               this == Leaderless.PRE_CANDIDATE || this instanceof FollowerState;
-          // A vote may come after its election has timed out.
-          case LeaderState leader -> this instanceof Leaderless;
+          case LeaderState leader -> this == Leaderless.CANDIDATE;
         };
     return Invariant.transition(this, next, allowed);
   }

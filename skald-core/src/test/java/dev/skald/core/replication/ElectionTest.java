@@ -205,22 +205,6 @@ class ElectionTest {
     group.await(1300, () -> group.run(1).leads() || group.run(2).leads());
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void aVoteCountsThoughItsElectionHasTimedOut(int copies) {
-    for (int seed = 0; seed < 20; seed++) {
-      Group group = Group.started(copies, seed);
-      for (int node = 2; node < copies; node++) {
-        group.machine(node).diskMicros = 250_000;
-      }
-      group.kill(0);
-
-      // The silence, and then three syncs of up to 0.5 s: the term, the vote and the opening entry.
-      group.await(2500, () -> group.leader() != null);
-      assertThat(group.leader().leadingTerm).isEqualTo(3);
-    }
-  }
-
   @Test
   void itYieldsIfOnlyItsLinkToTheThirdIsCut() {
     Group group = Group.started(1);
