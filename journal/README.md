@@ -178,7 +178,7 @@ Read these first. Every other entry follows, by subject.
 | [Resident sagas](resident-sagas.md) | Leaving the rows saved the leader bytes but no time, and dropping one string saved 2 µs. |
 | [Tuning the engine](tuning-the-engine.md) | Dead slabs caused a marking cycle every ten seconds, and no other setting gained more than 6%. |
 | [What raises the rate](what-raises-the-rate.md) | Gains in latency spend the same idle time, so they do not multiply. |
-| [What the fixes of 0.7.0 cost in speed](cost-of-the-fixes-0.7.0.md) | The rate is unchanged within the noise, and a restart at the peak is too slow at times in both builds. |
+| [What the fixes of 0.7.0 cost in speed](cost-of-the-fixes-0.7.0.md) | A restart at the peak now passes, and the highest rate may be 8% lower. |
 | [Cheap reminders](cheap-reminders.md) | One failing schedule made a whole shard search at each firing, and two thirds of the cache lay idle. |
 | [Calls from the client loops](calls-from-client-loops.md) | They help on HTTP/2, and only fill that loop on HTTP/1.1. |
 | [The roofline of a checkout](checkout-roofline.md) | Guards and journals had little to give, and no other part is over a tenth. |
